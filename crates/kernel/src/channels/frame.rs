@@ -18,6 +18,7 @@ use crate::{
     promises::{
         confirmations::Confirmation,
         cycles::{Probe, WaitEdge},
+        origins::Origin,
         value_cycles::CycleSearch,
     },
     references::bodies::{BodyId, BodySlot, iter_outcome_values, transfer::Chunk},
@@ -66,6 +67,8 @@ pub enum Item {
         target: PromiseId,
         receipt: PromiseId,
     },
+    /// Precedes a `Settle` whose outcome the sender only passes on.
+    Origin(PromiseId, Origin),
 }
 
 impl Item {
@@ -86,6 +89,7 @@ impl Item {
                 | Self::CycleSearch(_)
                 | Self::ReleaseBody(_)
                 | Self::Decider(_)
+                | Self::Origin(..)
                 | Self::Confirmation(_, Confirmation::Confirmed)
         )
     }

@@ -152,6 +152,7 @@ impl Kernel {
                 let decider = Sender { shard: peer, holder: *decider };
                 self.run_for_decider(decider, |kernel| kernel.settle_promise(promise, outcome));
             }
+            Item::Origin(promise, origin) => self.set_origin(promise, origin),
             Item::Rejections(page) => self.apply_rejection_page(*page),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
             Item::Confirmation(promise, state) => self.set_confirmation(promise, state),

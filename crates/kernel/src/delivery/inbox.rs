@@ -19,7 +19,9 @@ use crate::{
 fn classify_lane(lane: Lane, bounds: &LaneBounds) -> Option<LaneClass> {
     (!bounds.events.is_empty()).then_some(match lane {
         Lane::Admin => LaneClass::Admin,
-        Lane::Notifications | Lane::HeldResults | Lane::Timers => LaneClass::Notifications,
+        Lane::Notifications | Lane::HeldResults | Lane::Held(_) | Lane::Timers => {
+            LaneClass::Notifications
+        }
         Lane::Messages(_) if bounds.events.start < bounds.foreground_end => LaneClass::Messages,
         Lane::Messages(_) | Lane::Rejections | Lane::Migrations => LaneClass::Background,
     })
@@ -73,8 +75,8 @@ impl Kernel {
                 (None, classify_lane(lane, bounds)),
                 length,
             );
-            self.inherit_proof_order(component, lane);
         }
+        self.load_held_results(&keys);
         let timer_lanes = keys.into_iter().filter(|LaneKey(_, lane)| *lane == Lane::Timers);
         self.load_timer_order(timer_lanes.map(|LaneKey(component, _)| component));
     }
@@ -88,7 +90,7 @@ impl Kernel {
         let (old_class, old_count) =
             (classify_lane(lane, bounds), count_foreground_messages(lane, bounds));
         let index = push_index(&mut bounds.events);
-        if !is_retry && lane != Lane::HeldResults {
+        if !is_retry {
             bounds.foreground_end = index + 1;
         }
         self.scheduler.update_lane(component, lane, (old_class, classify_lane(lane, bounds)), 1);

@@ -1,71 +1,77 @@
-//! Keeps a queued event that contains a termination proof behind the results that it must follow.
+//! Keeps a queued event that contains a termination proof behind the messages and results that it must follow.
 //!
-//! Such an event first waits for the watches that were [pending](crate::promises::pending_watches) on its
-//! arrival, and then for the notifications that are queued by then. It stays in its lane meanwhile, so
-//! whatever must follow it waits too. No delivery is needed to end a pending watch, so this cannot deadlock.
-//! The terminated component's last messages can make further watches, so an event arrives only after them.
+//! Such an event waits for the terminated component's messages, which can make further watches. It then waits
+//! for the watches that are [pending](crate::promises::pending_watches), and then for the notifications that are
+//! queued by then. It stays in its lane meanwhile, so whatever must follow it waits too. No delivery is needed to
+//! end a pending watch, so this cannot deadlock.
 //!
-//! [`Lane::Notifications`] never waits for a watch, because the awaited results join it. A result that has to
-//! wait joins [`Lane::HeldResults`]. This state is volatile: under a new leader each event waits again.
+//! [`Lane::Notifications`] never waits for a watch, because the awaited results join it. A notification that has
+//! to wait joins a [held lane](super::held_results), and only its deciders' proofs and later messages follow it.
+//! This state is volatile: under a new leader each event waits again.
 
-use std::collections::BTreeMap;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use rustc_hash::FxHashMap;
 use vatwork_types::ComponentId;
 
+use super::held_results::{HeldResults, Source, iter_preceding_sources};
 use crate::{
     Kernel,
     identity::HolderId,
     promises::watchers::Successor,
     storage::{
-        rows::{Event, Lane, LaneBounds},
-        schema::LaneKey,
+        rows::{Event, Lane},
+        schema::{HeldResultKey, LaneKey},
     },
 };
 
-const RESULT_LANES: [Lane; 2] = [Lane::Notifications, Lane::HeldResults];
-
 /// The lane and the index of an event.
 type EventPosition = (Lane, u64);
+/// Each waiting lane, with a lane that it does not wait for because the two are in a cycle.
+type IgnoredEdges = BTreeSet<(Lane, Lane)>;
 
 #[derive(Default)]
 pub struct ProofOrder {
     /// An event with a proof waits for the pending watches before this number. `None` once they have ended.
     watch_ends: FxHashMap<(HolderId, EventPosition), Option<u64>>,
-    /// For each non-empty element of `RESULT_LANES`, the events that follow it up to the given index.
-    result_ends: FxHashMap<(HolderId, Lane), BTreeMap<EventPosition, u64>>,
+    /// For each non-empty [`Lane::Notifications`], the events that follow it up to the given index.
+    notification_ends: FxHashMap<HolderId, BTreeMap<EventPosition, u64>>,
+    /// An event follows the held results before this number, or else the inherited ones.
+    held_result_ends: FxHashMap<(HolderId, EventPosition), u64>,
+    pub(super) held_results: HeldResults,
 }
 
-/// Whether the sender of `lane` can be the decider of a result.
-fn is_component_lane(lane: Lane) -> bool {
-    matches!(lane, Lane::Messages(sender) if !sender.holder.is_session)
+/// Why one lane waits for another. A cycle loses its least dependency.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Dependency {
+    /// A result with this number that may precede the waiter.
+    PossibleResult(Reverse<u64>),
+    /// A result with this number of a component whose proof the waiter contains.
+    DecidedResult(Reverse<u64>),
+    FinalMessages,
+}
+
+pub enum Prerequisite {
+    /// The head of this lane.
+    Lane(Lane, Dependency),
+    /// The pending watches before `number_end`.
+    Watches { number_end: u64 },
+}
+
+/// The sender of `lane`, if it can be the decider of a result.
+fn find_sending_component(lane: Lane) -> Option<ComponentId> {
+    match lane {
+        Lane::Messages(sender) if !sender.holder.is_session => {
+            Some(sender.holder.to_component(sender.shard))
+        }
+        _ => None,
+    }
 }
 
 impl Kernel {
-    /// The previous leader may have queued the head of `lane` after a held result.
-    pub(super) fn inherit_proof_order(&mut self, component: HolderId, lane: Lane) {
-        if is_component_lane(lane)
-            && let Some(position) = self.find_head_position(component, lane)
-        {
-            self.follow_sent_results(component, position);
-        }
-    }
-
-    /// A component has sent the last held result, so later messages must follow it. They need not follow the
-    /// proof of a monitor.
-    pub(crate) fn order_messages_behind_held_results(&mut self, component: HolderId) {
-        if let Some(bounds) = self.store.get_mut(LaneKey(component, Lane::HeldResults)) {
-            bounds.foreground_end = bounds.events.end;
-        }
-    }
-
-    /// Makes the message at `position` follow the held results that components have sent by now.
-    fn follow_sent_results(&mut self, component: HolderId, position: EventPosition) {
-        self.follow_result_lane(component, position, Lane::HeldResults, |bounds| {
-            bounds.foreground_end
-        });
-    }
-
     pub(super) fn add_to_proof_order(
         &mut self,
         component: HolderId,
@@ -78,27 +84,30 @@ impl Kernel {
                 let watch_end = self.find_pending_watch_end(component);
                 self.set_watch_end(component, position, watch_end);
             }
-        } else if is_component_lane(lane) {
-            self.follow_sent_results(component, position);
+        } else if find_sending_component(lane).is_some() {
+            self.follow_held_results(component, position);
         }
     }
 
     pub(super) fn remove_from_proof_order(
         &mut self,
         component: HolderId,
-        position @ (lane, _): EventPosition,
+        position @ (lane, index): EventPosition,
         is_lane_empty: bool,
     ) {
-        let ProofOrder { watch_ends, result_ends } = &mut self.proof_order;
+        let ProofOrder { watch_ends, notification_ends, held_result_ends, .. } =
+            &mut self.proof_order;
         watch_ends.remove(&(component, position));
-        for result_lane in RESULT_LANES {
-            if let Some(ends) = result_ends.get_mut(&(component, result_lane)) {
-                ends.remove(&position);
-            }
+        held_result_ends.remove(&(component, position));
+        if let Some(ends) = notification_ends.get_mut(&component) {
+            ends.remove(&position);
         }
         // Indexes restart in an emptied lane.
-        if is_lane_empty {
-            result_ends.remove(&(component, lane));
+        if is_lane_empty && lane == Lane::Notifications {
+            notification_ends.remove(&component);
+        }
+        if lane.is_held() {
+            self.remove_held_result(component, lane, index);
         }
     }
 
@@ -112,26 +121,33 @@ impl Kernel {
         lanes.find(|lane| self.store.get(LaneKey(component, *lane)).is_some())
     }
 
+    /// Whether a new event with `proofs` has to follow a held result.
+    pub(crate) fn has_preceding_results(
+        &self,
+        component: HolderId,
+        proofs: &[ComponentId],
+    ) -> bool {
+        let results = &self.proof_order.held_results;
+        iter_preceding_sources(proofs)
+            .any(|source| results.iter_results(component, source, u64::MAX).next().is_some())
+    }
+
     fn set_watch_end(&mut self, component: HolderId, position: EventPosition, end: Option<u64>) {
         self.proof_order.watch_ends.insert((component, position), end);
         if end.is_none() {
-            for lane in RESULT_LANES.into_iter().filter(|lane| *lane != position.0) {
-                self.follow_result_lane(component, position, lane, |bounds| bounds.events.end);
+            if let Some(bounds) = self.store.get(LaneKey(component, Lane::Notifications)) {
+                let ends = self.proof_order.notification_ends.entry(component).or_default();
+                ends.insert(position, bounds.events.end);
             }
+            self.follow_held_results(component, position);
         }
     }
 
-    /// Makes the event at `position` follow those of `lane` before the index that `get_end` returns.
-    fn follow_result_lane(
-        &mut self,
-        component: HolderId,
-        position: EventPosition,
-        lane: Lane,
-        get_end: fn(&LaneBounds) -> u64,
-    ) {
-        if let Some(bounds) = self.store.get(LaneKey(component, lane)) {
-            let ends = self.proof_order.result_ends.entry((component, lane)).or_default();
-            ends.insert(position, get_end(bounds));
+    /// Makes the event at `position` follow those of the present held results that concern it.
+    fn follow_held_results(&mut self, component: HolderId, position: EventPosition) {
+        let ProofOrder { held_results, held_result_ends, .. } = &mut self.proof_order;
+        if held_results.has_results(component) {
+            held_result_ends.insert((component, position), held_results.get_number_end());
         }
     }
 
@@ -170,59 +186,114 @@ impl Kernel {
         component: HolderId,
         mut lane: Lane,
     ) -> Result<Lane, u64> {
-        let (mut visited, mut result_waiter) = (Vec::new(), None);
+        // Each element of `path` waits for the next one, and the last for `lane`.
+        let (mut path, mut ignored_edges) = (Vec::new(), IgnoredEdges::new());
         loop {
-            let preceding_lane = match self.find_prerequisite(component, lane) {
-                None => return Ok(lane),
-                Some(Prerequisite::Watches { number_end }) => return Err(number_end),
-                Some(Prerequisite::Lane(lane)) => lane,
-            };
-            if matches!(lane, Lane::Messages(_)) && RESULT_LANES.contains(&preceding_lane) {
-                result_waiter = Some(lane);
+            let (preceding_lane, dependency) =
+                match self.find_prerequisite(component, lane, &ignored_edges) {
+                    None => return Ok(lane),
+                    Some(Prerequisite::Watches { number_end }) => return Err(number_end),
+                    Some(Prerequisite::Lane(lane, dependency)) => (lane, dependency),
+                };
+            path.push((dependency, lane, preceding_lane));
+            lane = preceding_lane;
+            if let Some(cycle_start) = path.iter().position(|(_, waiter, _)| *waiter == lane) {
+                let index = (cycle_start..path.len()).min_by_key(|index| path[*index]);
+                let index = index.expect("a cycle has an edge");
+                let (_, waiter, preceding_lane) = path[index];
+                ignored_edges.insert((waiter, preceding_lane));
+                path.truncate(index);
+                lane = waiter;
             }
-            if visited.contains(&preceding_lane) {
-                // A message also waits for notifications that arrived after it, such as its sender's proof.
-                return Ok(result_waiter.unwrap_or(lane));
-            }
-            visited.push(std::mem::replace(&mut lane, preceding_lane));
         }
     }
 
+    /// Whether a proof in the head of the admin lane would overtake anything.
+    pub(crate) fn is_admin_request_premature(&mut self, component: HolderId) -> bool {
+        self.find_prerequisite(component, Lane::Admin, &IgnoredEdges::new()).is_some()
+    }
+
     /// Finds something that must precede the head of `lane`.
-    pub(crate) fn find_prerequisite(
+    fn find_prerequisite(
         &mut self,
         component: HolderId,
         lane: Lane,
+        ignored_edges: &IgnoredEdges,
     ) -> Option<Prerequisite> {
         // An event that has trapped had its turn already, and stays the next one.
         if self.store.get_component(component).trapped_lane == Some(lane) {
             return None;
         }
+        let follow_lane = |preceding_lane, dependency| {
+            let is_ignored = ignored_edges.contains(&(lane, preceding_lane));
+            (!is_ignored).then_some(Prerequisite::Lane(preceding_lane, dependency))
+        };
+        let unnumbered = Dependency::PossibleResult(Reverse(0));
         if lane == Lane::Timers {
-            return self.find_lane_before_timer(component).map(Prerequisite::Lane);
+            return follow_lane(self.find_lane_before_timer(component)?, unnumbered);
         }
         let proofs = self.store.peek_event(component, lane).list_proofs();
         if let Some(lane) = self.find_final_messages(component, &proofs) {
-            return Some(Prerequisite::Lane(lane));
+            return follow_lane(lane, Dependency::FinalMessages);
+        }
+        if lane == Lane::Notifications {
+            return None;
         }
         if !proofs.is_empty()
-            && lane != Lane::Notifications
             && let Some(number_end) = self.review_watch_end(component, lane, &proofs)
         {
             return Some(Prerequisite::Watches { number_end });
         }
         let position = self.find_head_position(component, lane)?;
-        RESULT_LANES.into_iter().find_map(|lane| {
-            let end = *self.proof_order.result_ends.get(&(component, lane))?.get(&position)?;
-            let start = self.store.get(LaneKey(component, lane))?.events.start;
-            (start < end).then_some(Prerequisite::Lane(lane))
+        if self.follows_notifications(component, position)
+            && let Some(prerequisite) = follow_lane(Lane::Notifications, unnumbered)
+        {
+            return Some(prerequisite);
+        }
+        self.iter_preceding_results(component, position, &proofs)?
+            .find_map(|(lane, dependency)| follow_lane(lane, dependency))
+    }
+
+    fn follows_notifications(&mut self, component: HolderId, position: EventPosition) -> bool {
+        let ends = self.proof_order.notification_ends.get(&component);
+        ends.and_then(|ends| ends.get(&position)).is_some_and(|end| {
+            let bounds = self.store.get(LaneKey(component, Lane::Notifications));
+            bounds.is_some_and(|bounds| bounds.events.start < *end)
         })
     }
-}
 
-pub enum Prerequisite {
-    /// The head of this lane.
-    Lane(Lane),
-    /// The pending watches before `number_end`.
-    Watches { number_end: u64 },
+    /// The lanes of the held results that the event at `position`, which has `proofs`, must follow.
+    fn iter_preceding_results(
+        &mut self,
+        component: HolderId,
+        position @ (lane, index): EventPosition,
+        proofs: &[ComponentId],
+    ) -> Option<impl Iterator<Item = (Lane, Dependency)>> {
+        let ProofOrder { held_results, held_result_ends, .. } = &self.proof_order;
+        let sender = find_sending_component(lane);
+        if (proofs.is_empty() && sender.is_none()) || !held_results.has_results(component) {
+            return None;
+        }
+        let end = held_result_ends
+            .get(&(component, position))
+            .copied()
+            .unwrap_or(held_results.inherited_end);
+        let own_result = self.store.get(HeldResultKey(component, lane, index));
+        let sender_source = sender.map(Source::Decider);
+        Some(iter_preceding_sources(proofs).chain(sender_source).flat_map(move |source| {
+            // Results from one source keep their order of arrival.
+            let same_source = own_result.filter(|result| result.sources.contains(&source));
+            let results = held_results.iter_results(
+                component,
+                source,
+                same_source.map_or(end, |result| result.number),
+            );
+            let create_dependency =
+                match source == Source::AnyComponent || Some(source) == sender_source {
+                    true => Dependency::PossibleResult,
+                    false => Dependency::DecidedResult,
+                };
+            results.map(move |(number, lane)| (lane, create_dependency(Reverse(number))))
+        }))
+    }
 }

@@ -12,7 +12,10 @@ const MIN_NAME: LocalName = LocalName { kind: NameKind::Object, epoch: 0, counte
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum OutcomeClass {
     Result,
-    Error { callee: Option<ComponentId> },
+    /// `callee` was called, or has decided the error.
+    Error {
+        callee: Option<ComponentId>,
+    },
 }
 
 #[derive(Default)]

@@ -113,7 +113,7 @@ impl Kernel {
         arguments: Value,
         options: &UpgradeOptions,
     ) -> Result<(), ServiceError> {
-        if self.find_prerequisite(component, Lane::Admin).is_some() {
+        if self.is_admin_request_premature(component) {
             let message =
                 "a proof in the arguments would overtake queued messages or results".into();
             return Err(ServiceError::StartFailed { message });

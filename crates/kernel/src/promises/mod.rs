@@ -7,6 +7,7 @@
 pub mod confirmations;
 pub mod cycles;
 pub mod forwarding;
+pub mod origins;
 pub mod pending_watches;
 pub mod propagation;
 mod retried_calls;
@@ -121,9 +122,11 @@ impl Kernel {
     /// Stores `outcome` in this shard's record or proxy, or releases it if `promise` has no holder.
     pub(crate) fn settle_promise(&mut self, promise: PromiseId, outcome: Outcome<Identity>) {
         let outcome = self.review_upgrade_marker(promise, outcome);
+        let origin = origins::Origin::from_decider(self.get_current_decider());
         let row = self.store.get_mut(PromiseKey(promise)).filter(|row| row.outcome.is_none());
         let Some(row) = row else { return self.release_outcome(&outcome) };
         (row.outcome, row.wait_state) = (Some(outcome), None);
+        row.origin.get_or_insert(origin);
         let (charge, contains_promise) = (row.get_charge(self.shard), row.contains_promise());
         let was_subscribed = std::mem::take(&mut row.is_subscribed);
         // A subscriber that settles another promise goes through the queue, not the stack. So does a
@@ -240,11 +243,15 @@ impl Kernel {
             Subscriber::Command(session, command) => self.settle_command(session, command, promise),
             Subscriber::Follower(resolver) => {
                 self.remove_charge(get_follower_charge(resolver));
+                self.relay_origin(promise, resolver.promise);
                 let outcome = self.exchange_for_outcome(promise);
                 let resolver = Resolver { role: ResolverRole::ForwardedCall, ..resolver };
                 self.resolve_promise(resolver, outcome);
             }
             Subscriber::Shard(shard) => {
+                if let Some(origin) = self.find_origin(promise) {
+                    self.send_item(shard, Item::Origin(promise, origin));
+                }
                 let outcome = self.exchange_for_outcome(promise);
                 self.send_item(shard, Item::Settle(promise, outcome));
             }

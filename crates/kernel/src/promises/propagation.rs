@@ -64,6 +64,11 @@ impl Kernel {
         self.propagations.current_decider = previous;
     }
 
+    pub(super) fn get_current_decider(&self) -> Sender {
+        let producer = Sender { shard: self.shard, holder: self.channels.get_producer() };
+        self.propagations.current_decider.unwrap_or(producer)
+    }
+
     /// Returns this shard's ID for the current decider. One of another shard gets it on demand.
     pub(crate) fn obtain_decider_id(&mut self) -> HolderId {
         let Propagations { current_decider, local_ids, last_counter, .. } = &mut self.propagations;

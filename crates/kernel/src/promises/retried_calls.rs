@@ -144,6 +144,9 @@ impl Kernel {
         if let Some(row) = self.store.get_mut(PromiseKey(promise)) {
             row.callee = callee;
         }
+        if let Some(origin) = self.find_origin(result) {
+            self.set_origin(promise, origin);
+        }
         self.update_resolver(component, resolver_name, None);
         // The watches of `promise` stay pending until they are served.
         self.store.remove(UnconfirmedAttemptKey(result));

@@ -5,8 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 use vatwork_abi::{LocalName, Reason, Record, Rejection};
 use vatwork_types::{ComponentId, TraceId};
 
+use super::origins::Origin;
 use crate::{
     Kernel,
+    delivery::held_results::{compute_held_lane, list_sources},
     flow_control::delayed_results::OutcomeClass,
     identity::{HolderId, Identity, PromiseId, RetryChain, iter_outcome_slots},
     storage::{
@@ -36,7 +38,8 @@ impl Trigger {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Successor<'a> {
     /// It follows results, and the errors that components return. In an admin request, which a queued error
-    /// would fail, or to a component that multiplies its retries, it follows only the errors of calls to `proofs`.
+    /// would fail, or to a component that multiplies its retries, it follows only the errors that `proofs` were
+    /// called for or have decided.
     Proof { proofs: &'a [ComponentId], is_admin_request: bool },
     /// It follows only results, or a periodic timer would end all back-off.
     Timer,
@@ -45,11 +48,12 @@ pub enum Successor<'a> {
 /// What the outcomes of a watcher's promises mean for its scheduling.
 #[derive(Default)]
 struct OutcomeSummary {
+    /// Sorted.
     proofs: Vec<ComponentId>,
+    /// Of each result, and of each error that a component may have returned.
+    origins: Vec<Origin>,
     has_upgrade_rejection: bool,
     has_result: bool,
-    /// An error that a component may have returned.
-    has_failure: bool,
     /// The longest chain of rejections, and the promise that it ends with.
     longest_chain: Option<(RetryChain, PromiseId)>,
 }
@@ -142,7 +146,7 @@ impl Kernel {
         let chain = summary.longest_chain;
         match chain.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry)) {
             Some(delay) => {
-                if summary.has_result || summary.has_failure {
+                if !summary.origins.is_empty() {
                     self.index_delayed_result(component, name, summary.has_result);
                     self.store.insert(DelayedResultKey(component, name), summary.has_result);
                 }
@@ -168,9 +172,11 @@ impl Kernel {
         } else {
             let watcher = self.store.get(WatcherKey(component, name));
             let subscriptions = watcher.expect("delayed watcher has a row").subscriptions.clone();
-            Vec::from_iter(subscriptions.iter().map(|subscription| OutcomeClass::Error {
-                callee: self.store.get_promise(subscription.promise).callee,
-            }))
+            let components = subscriptions.iter().flat_map(|subscription| {
+                let row = self.store.get_promise(subscription.promise);
+                [row.callee, row.origin.and_then(|origin| origin.decider)]
+            });
+            Vec::from_iter(components.map(|callee| OutcomeClass::Error { callee }))
         };
         self.backoff.delayed_results.insert_watcher(component, name, classes);
     }
@@ -234,10 +240,10 @@ impl Kernel {
         &mut self,
         component: HolderId,
         watcher: LocalName,
-        OutcomeSummary { proofs, has_result, has_failure, longest_chain, .. }: OutcomeSummary,
+        OutcomeSummary { proofs, origins, longest_chain, .. }: OutcomeSummary,
         is_background: bool,
     ) {
-        let is_from_component = has_result || has_failure;
+        let is_from_component = !origins.is_empty();
         if proofs.is_empty() {
             // No proof waits for the lane of rejections.
             let is_background = is_background && !is_from_component;
@@ -258,13 +264,16 @@ impl Kernel {
             let successor = Successor::Proof { proofs: &proofs, is_admin_request: false };
             self.release_delayed_results(component, successor);
         }
+        let sources = list_sources(&origins, &proofs);
+        let held_lane = compute_held_lane(&sources, &proofs);
         let is_held = (is_from_component && self.find_pending_watch_end(component).is_some())
             || has_final_messages
-            || self.store.get_lane_length(component, Lane::HeldResults) > 0;
-        let lane = if is_held { Lane::HeldResults } else { Lane::Notifications };
-        self.push_event(component, lane, Event::Notification { watcher, proofs });
-        if is_held && is_from_component {
-            self.order_messages_behind_held_results(component);
+            || self.has_preceding_results(component, &proofs)
+            || self.store.get_lane_length(component, held_lane) > 0;
+        let event = Event::Notification { watcher, proofs };
+        match is_held {
+            true => self.hold_notification(component, held_lane, event, sources),
+            false => self.push_event(component, Lane::Notifications, event),
         }
     }
 
@@ -281,10 +290,7 @@ impl Kernel {
             );
             summary.has_result |=
                 !subscription.promise.is_monitor && matches!(promise.outcome, Some(Ok(_)));
-            summary.has_failure |= matches!(
-                promise.outcome,
-                Some(Err(Rejection { reason: Reason::Failed { .. }, .. }))
-            );
+            summary.origins.extend(promise.find_origin(subscription.promise));
             let chain = (extend_retry_chain(promise), subscription.promise);
             summary.longest_chain = summary.longest_chain.max(Some(chain));
         }

@@ -27,6 +27,8 @@ pub(super) struct Inbox {
     /// The lanes that are not in `lanes`, each with the index of its class.
     held_lanes: BTreeMap<Lane, usize>,
     event_count: u64,
+    /// The part of `event_count` in the lanes that have foreground notifications.
+    notification_count: u64,
     is_notification_next: bool,
     /// The admin lane waits for a module.
     is_admin_blocked: bool,
@@ -111,6 +113,9 @@ impl Scheduler {
         self.event_count = self.event_count.strict_add_signed(delta);
         let inbox = self.inboxes.get_mut(&component).expect("the inbox is open");
         inbox.event_count = inbox.event_count.strict_add_signed(delta);
+        if lane.has_foreground_notifications() {
+            inbox.notification_count = inbox.notification_count.strict_add_signed(delta);
+        }
         if old == new {
             return;
         }
@@ -237,6 +242,10 @@ impl Scheduler {
 
     pub fn get_queue_length(&self, component: HolderId) -> u64 {
         self.inboxes.get(&component).map_or(0, |inbox| inbox.event_count)
+    }
+
+    pub fn get_notification_count(&self, component: HolderId) -> u64 {
+        self.inboxes.get(&component).map_or(0, |inbox| inbox.notification_count)
     }
 
     pub fn get_total_queue_length(&self) -> u64 {

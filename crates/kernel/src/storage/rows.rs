@@ -20,6 +20,7 @@ use crate::{
     lifecycle::rejections::RejectionCursor,
     promises::{
         cycles::{Probe, WaitState},
+        origins::{Origin, deserialize_origin},
         value_cycles::{CycleSearch, CycleState},
     },
     quota::{Charge, get_outcome_charge},
@@ -235,6 +236,9 @@ pub struct Promise {
     pub wait_state: Option<Box<WaitState>>,
     /// Present once an outcome has contained the promise, or a search for a cycle has visited it.
     pub cycle_state: Option<Box<CycleState>>,
+    /// Of the outcome, which it can precede. This must stay the last field.
+    #[serde(deserialize_with = "deserialize_origin")]
+    pub origin: Option<Origin>,
 }
 
 impl Promise {
@@ -328,17 +332,26 @@ pub enum Lane {
     Messages(Sender),
     /// Notifications of due timers. Each follows the events that the inbox had before it.
     Timers,
-    /// Notifications with a proof that [wait for watches](crate::delivery::proof_order), or follow such a one.
+    /// Like `Held`, with unknown deciders. Only the earliest builds of format version 3 add to it.
     HeldResults,
+    /// Notifications with a proof that [have to wait](crate::delivery::proof_order), by the hash of their
+    /// deciders and proofs.
+    Held(u64),
 }
 
 impl Lane {
     /// Whether a due timer follows the earlier events of this lane.
     pub fn precedes_timers(self) -> bool {
-        matches!(
-            self,
-            Self::Messages(_) | Self::Notifications | Self::HeldResults | Self::Rejections
-        )
+        self.is_held() || matches!(self, Self::Messages(_) | Self::Notifications | Self::Rejections)
+    }
+
+    pub fn is_held(self) -> bool {
+        matches!(self, Self::HeldResults | Self::Held(_))
+    }
+
+    /// Whether its events count against their own component's credit.
+    pub fn has_foreground_notifications(self) -> bool {
+        self.is_held() || matches!(self, Self::Notifications | Self::Timers)
     }
 }
 
@@ -346,7 +359,6 @@ impl Lane {
 pub struct LaneBounds {
     pub events: QueueBounds,
     /// One past the last event with normal priority. The events ahead of it inherit that priority.
-    /// In [`Lane::HeldResults`], one past the last result that a component has sent.
     pub foreground_end: u64,
 }
 

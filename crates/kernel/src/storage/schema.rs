@@ -199,6 +199,9 @@ define_tables! {
     104 Resident timer_prerequisites: TimerPrerequisiteKey(
         component: HolderId, lane: Lane, index: u64
     ) => u64;
+    /// The events in held lanes that contain a component's result.
+    110 Resident held_results: HeldResultKey(component: HolderId, lane: Lane, index: u64)
+        => crate::delivery::held_results::HeldResult;
     /// Both directions of the channel with each peer shard.
     20 Resident channels: ChannelKey(peer: ShardId) => Channel;
     /// The outbox: unacknowledged channel data, normally one row for each batch and peer.

@@ -203,6 +203,7 @@ impl Kernel {
             }
             Effect::Follow(resolver, promise) => {
                 self.record_decider(component, resolver);
+                self.record_follower(component, resolver.promise, promise);
                 self.add_subscriber(promise, Subscriber::Follower(resolver));
             }
             Effect::Watch { name, handler, context, trigger } => {

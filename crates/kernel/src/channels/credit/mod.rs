@@ -153,12 +153,12 @@ impl Meter<'_> {
                 QueueSize { wait_chain, ..self.estimate_size(length, message_bytes) }
             }
             Sink::Notifications => {
-                let sizes = [Lane::Notifications, Lane::HeldResults, Lane::Timers].map(|lane| {
-                    let length = self.store.get_lane_length(self.sender.holder, lane);
-                    let wait_chain = self.get_wait_chain(self.sender.holder, lane);
-                    QueueSize { wait_chain, ..QueueSize::new(length, length * NOTIFICATION_BYTES) }
-                });
-                sizes.into_iter().fold(QueueSize::EMPTY, Add::add)
+                let length = self.scheduler.get_notification_count(self.sender.holder);
+                let chains = self.wait_chains.get(&self.sender.holder).into_iter().flatten();
+                let wait_chain = chains
+                    .filter(|(lane, _)| lane.has_foreground_notifications())
+                    .fold(WaitChain::EMPTY, |merged, (_, chain)| merged.merge_chain(*chain));
+                QueueSize { wait_chain, ..QueueSize::new(length, length * NOTIFICATION_BYTES) }
             }
             Sink::Forwarded | Sink::Starts => QueueSize::EMPTY,
         }
@@ -283,8 +283,8 @@ impl Kernel {
         event: &Event,
     ) {
         let credit_bytes = self.config.flow_credit_bytes;
-        match (event, lane) {
-            (Event::Message(message), _) => {
+        match event {
+            Event::Message(message) => {
                 let weight = match lane_length < MIN_SHARING_LANE_LENGTH {
                     true => 1,
                     false => {
@@ -298,8 +298,9 @@ impl Kernel {
                     );
                 }
             }
-            (_, Lane::Notifications | Lane::HeldResults | Lane::Timers)
-                if lane_length * NOTIFICATION_BYTES > credit_bytes =>
+            _ if lane.has_foreground_notifications()
+                && self.scheduler.get_notification_count(component) * NOTIFICATION_BYTES
+                    > credit_bytes =>
             {
                 self.open_balance(component, Sink::Notifications, NOTIFICATION_BYTES);
             }

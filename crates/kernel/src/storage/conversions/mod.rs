@@ -12,8 +12,8 @@ use vatwork_types::{
 
 use super::{
     Key,
-    rows::DependentGroup,
-    schema::{AlarmKey, DeadLetterKey, HeaderKey, HistoryKey, LaneKey, SettlementKey},
+    rows::{DependentGroup, Promise},
+    schema::{AlarmKey, DeadLetterKey, HeaderKey, HistoryKey, LaneKey, PromiseKey, SettlementKey},
 };
 use crate::identity::PromiseId;
 
@@ -32,6 +32,8 @@ const CONVERSIONS: &[Conversion] = &[
         HistoryKey::TAG,
         convert_value::<v2_history::History, Vec<UpgradeRecord>>,
     ),
+    // Appends an absent `origin`.
+    Conversion::from_values(FormatVersion::V3, PromiseKey::TAG, convert_value::<Promise, Promise>),
     Conversion::from_rows(FormatVersion::V3, DeadLetterKey::TAG, dead_letters::copy_context),
     Conversion::from_rows(FormatVersion::V3, AlarmKey::TAG, timers::move_timer),
     Conversion::from_rows(FormatVersion::V3, LaneKey::TAG, timers::add_timer_prerequisite),

@@ -1,5 +1,7 @@
 //! Proofs, timers and messages follow what preceded them, however its work is divided or routed.
 
+mod held_results;
+
 use super::*;
 
 const RESULT: Label = 1;

@@ -1,0 +1,161 @@
+//! Indexes the results in [held lanes](Lane::Held) by the components that may have decided them.
+//!
+//! Notifications share a held lane only if they have the same deciders and the same proofs. They then wait for
+//! the same events, so the head of a lane never holds a notification that could run.
+
+use std::{
+    collections::BTreeSet,
+    ops::Bound::{Excluded, Included},
+};
+
+use serde::{Deserialize, Serialize};
+use vatwork_types::ComponentId;
+
+use crate::{
+    Kernel,
+    identity::HolderId,
+    promises::origins::Origin,
+    storage::{
+        encode,
+        rows::{Event, Lane},
+        schema::{HeldResultKey, LaneKey},
+    },
+};
+
+/// Says which events have to follow a held result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Source {
+    /// This component's proof and its later messages.
+    Decider(ComponentId),
+    /// This component's proof. The notification contains that too, so it follows the component's messages.
+    TerminatedDecider(ComponentId),
+    /// Every later proof, and every later message of a component.
+    AnyComponent,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldResult {
+    /// The order of arrival in the shard.
+    pub number: u64,
+    /// Sorted, and not empty.
+    pub sources: Vec<Source>,
+}
+
+#[derive(Default)]
+pub struct HeldResults {
+    /// Each source of each row of `held_results`, with the row's number and lane.
+    entries: BTreeSet<(HolderId, Source, u64, Lane)>,
+    next_number: u64,
+    /// The results before this number arrived under an earlier leader.
+    pub inherited_end: u64,
+}
+
+impl HeldResults {
+    /// Every held result so far has a number below this.
+    pub fn get_number_end(&self) -> u64 {
+        self.next_number
+    }
+
+    pub fn has_results(&self, component: HolderId) -> bool {
+        // `Source::AnyComponent` is the last variant.
+        let last = self
+            .entries
+            .range(..=(component, Source::AnyComponent, u64::MAX, Lane::Admin))
+            .next_back();
+        last.is_some_and(|entry| entry.0 == component)
+    }
+
+    /// The numbers and lanes of the results from `source` before `number_end`, oldest first.
+    pub fn iter_results(
+        &self,
+        component: HolderId,
+        source: Source,
+        number_end: u64,
+    ) -> impl Iterator<Item = (u64, Lane)> {
+        let [start, end] = [0, number_end].map(|number| (component, source, number, Lane::Admin));
+        self.entries.range((Included(start), Excluded(end))).map(|entry| (entry.2, entry.3))
+    }
+
+    fn insert_result(&mut self, component: HolderId, lane: Lane, result: &HeldResult) {
+        self.entries
+            .extend(result.sources.iter().map(|source| (component, *source, result.number, lane)));
+        self.next_number = self.next_number.max(result.number + 1);
+    }
+}
+
+/// The sources of a notification that has `proofs`, and results from `origins`.
+pub fn list_sources(origins: &[Origin], proofs: &[ComponentId]) -> Vec<Source> {
+    let deciders = origins.iter().filter_map(|origin| origin.decider);
+    let mut sources =
+        BTreeSet::from_iter(deciders.map(|decider| match proofs.binary_search(&decider) {
+            Ok(_) => Source::TerminatedDecider(decider),
+            Err(_) => Source::Decider(decider),
+        }));
+    sources.extend(origins.iter().any(|origin| origin.is_relayed).then_some(Source::AnyComponent));
+    Vec::from_iter(sources)
+}
+
+/// The sources of the results that precede an event with `proofs`.
+pub fn iter_preceding_sources(proofs: &[ComponentId]) -> impl Iterator<Item = Source> {
+    let deciders = proofs
+        .iter()
+        .flat_map(|proof| [Source::Decider(*proof), Source::TerminatedDecider(*proof)]);
+    deciders.chain([Source::AnyComponent])
+}
+
+pub fn compute_held_lane(sources: &[Source], proofs: &[ComponentId]) -> Lane {
+    Lane::Held(xxhash_rust::xxh3::xxh3_64(&encode(&(sources, proofs))))
+}
+
+impl Kernel {
+    /// `lanes` are all non-empty ones.
+    pub(super) fn load_held_results(&mut self, lanes: &[LaneKey]) {
+        let mut keys = self.store.load_table::<HeldResultKey>();
+        for key @ &LaneKey(component, lane) in lanes.iter().filter(|key| key.1 == Lane::HeldResults)
+        {
+            let last_index = self.store.get(key.clone()).expect("lane is loaded").events.end - 1;
+            let key = HeldResultKey(component, lane, last_index);
+            *self.store.get_slot(key.clone()) =
+                Some(HeldResult { number: 0, sources: vec![Source::AnyComponent] });
+            keys.push(key);
+        }
+        let results = &mut self.proof_order.held_results;
+        for key @ HeldResultKey(component, lane, _) in keys {
+            results.insert_result(
+                component,
+                lane,
+                self.store.get(key).expect("row was just loaded"),
+            );
+        }
+        results.inherited_end = results.next_number;
+    }
+
+    /// Appends the notification `event`, which has results from `sources`, to the held `lane`.
+    pub(crate) fn hold_notification(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        event: Event,
+        sources: Vec<Source>,
+    ) {
+        if !sources.is_empty() {
+            let index =
+                self.store.get(LaneKey(component, lane)).map_or(0, |bounds| bounds.events.end);
+            let result = HeldResult { number: self.proof_order.held_results.next_number, sources };
+            self.proof_order.held_results.insert_result(component, lane, &result);
+            self.store.insert(HeldResultKey(component, lane, index), result);
+        }
+        self.push_event(component, lane, event);
+    }
+
+    /// The event at `index` has left the held `lane`.
+    pub(super) fn remove_held_result(&mut self, component: HolderId, lane: Lane, index: u64) {
+        if let Some(HeldResult { number, sources }) =
+            self.store.remove(HeldResultKey(component, lane, index))
+        {
+            for source in sources {
+                self.proof_order.held_results.entries.remove(&(component, source, number, lane));
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! A result that contains a proof precedes its deciders' proofs and later messages, and holds nothing else.
+
+use super::*;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Route {
+    Direct,
+    /// Through a follower in a further shard.
+    Relayed,
+    /// The proof is the outcome of a monitor, which the decider follows.
+    FollowedMonitor,
+}
+
+const ROUTES: [Route; 3] = [Route::Direct, Route::Relayed, Route::FollowedMonitor];
+
+impl Scenario {
+    fn terminate_component(&mut self, component: Spawned) -> Slot {
+        self.call(component.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+        self.wait_for_proof(component)
+    }
+
+    /// Returns a promise of `shard` that `decider` has fulfilled with the proof of `terminated`.
+    fn report_proof(
+        &mut self,
+        shard: u32,
+        decider: Spawned,
+        terminated: Spawned,
+        route: Route,
+    ) -> Slot {
+        let (proof, caller) = (self.wait_for_proof(terminated), self.spawn_peer(shard).root);
+        let promise = match route {
+            Route::Relayed => {
+                let relay = self.spawn_peer(5).root;
+                let [promise, followed_promise] =
+                    [self.call_with_retry(caller, relay), self.create_promise(decider.root)];
+                self.client.run_until_idle();
+                self.call(relay, "follow", followed_promise);
+                promise
+            }
+            _ => self.call_with_retry(caller, decider.root),
+        };
+        self.client.run_until_idle();
+        let monitor = self.create_monitor(terminated);
+        match route {
+            Route::FollowedMonitor => self.call(decider.root, "follow", monitor),
+            _ => self.call(decider.root, "resolve", proof),
+        }
+        self.client.run_until_idle();
+        promise
+    }
+}
+
+/// The contract reports the seller's proof, and the notifier the contract's. A failed link delays either report.
+#[test]
+fn proof_in_a_result_follows_its_components_result_with_a_proof_in_either_order_of_arrival() {
+    let routes = ROUTES.into_iter().flat_map(|first| ROUTES.map(|second| [first, second]));
+    for (routes, flags) in routes.flat_map(|routes| (0..4).map(move |flags| (routes, flags))) {
+        let (delayed_shard, has_failover) = (2 + flags % 2, flags >= 2);
+        let mut scenario = Scenario::with_shards(5);
+        let [seller, contract, notifier, escrow] =
+            [2, 3, 3, 4].map(|shard| scenario.spawn_peer(shard));
+        scenario.escrow = escrow;
+        scenario.terminate_component(seller);
+        let result = scenario.report_proof(2, contract, seller, routes[0]);
+        scenario.terminate_component(contract);
+        let proof = scenario.report_proof(3, notifier, contract, routes[1]);
+        scenario.client.broken_links.insert((4, delayed_shard));
+        scenario.call(escrow.root, "watch_each", vec![(proof, PROOF), (result, RESULT)]);
+        scenario.client.run_for(Duration::from_secs(1));
+        if has_failover {
+            scenario.client.restart_leader(4);
+        }
+        scenario.client.broken_links.clear();
+        assert_eq!(scenario.read_labels(), [RESULT, PROOF], "routes={routes:?} flags={flags}");
+        scenario.client.audit_state();
+    }
+}
+
+#[test]
+fn proof_in_a_result_follows_a_later_join_of_its_components_result_and_another_proof() {
+    let mut scenario = Scenario::with_shards(4);
+    let [seller, contract, notifier, escrow, caller] =
+        [2, 3, 3, 4, 2].map(|shard| scenario.spawn_peer(shard));
+    scenario.escrow = escrow;
+    scenario.terminate_component(seller);
+    let result = scenario.call_with_retry(caller.root, contract.root);
+    scenario.client.run_until_idle();
+    scenario.resolve_and_terminate(contract);
+    let proof = scenario.report_proof(3, notifier, contract, Route::Direct);
+    let monitor = scenario.create_monitor(seller);
+    scenario.client.broken_links.insert((4, 2));
+    scenario.call(escrow.root, "join", (vec![result, monitor], RESULT));
+    scenario.call(escrow.root, "watch_each", vec![(proof, PROOF)]);
+    scenario.client.run_for(Duration::from_secs(1));
+    scenario.client.broken_links.clear();
+    assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
+}
+
+#[test]
+fn held_result_holds_the_messages_of_its_decider_but_not_of_other_senders() {
+    const OWN_MESSAGE: Label = 3;
+    const OTHER_MESSAGE: Label = 4;
+    for has_failover in [false, true] {
+        let mut scenario = Scenario::with_shards(4);
+        let [unreachable, contract, notifier, bystander, escrow] =
+            [2, 3, 3, 3, 4].map(|shard| scenario.spawn_peer(shard));
+        scenario.escrow = escrow;
+        scenario.terminate_component(contract);
+        let proof = scenario.report_proof(3, notifier, contract, Route::Direct);
+        let unsettled_promise = scenario.create_promise(unreachable.root);
+        scenario.client.broken_links.insert((4, 2));
+        scenario.call(escrow.root, "watch_each", vec![(unsettled_promise, 0), (proof, PROOF)]);
+        scenario.client.run_for(Duration::from_secs(1));
+        scenario.call(notifier.root, "send", (escrow.root, OWN_MESSAGE..OWN_MESSAGE + 1));
+        scenario.client.run_for(Duration::from_secs(1));
+        if has_failover {
+            scenario.client.restart_leader(4);
+        }
+        scenario.call(bystander.root, "send", (escrow.root, OTHER_MESSAGE..OTHER_MESSAGE + 1));
+        scenario.client.run_for(Duration::from_secs(1));
+        scenario.client.broken_links.clear();
+        assert_eq!(
+            scenario.read_labels(),
+            [OTHER_MESSAGE, PROOF, OWN_MESSAGE],
+            "has_failover={has_failover}"
+        );
+    }
+}
+
+#[test]
+fn proof_does_not_wait_for_the_final_messages_of_another_component() {
+    const MESSAGE_COUNT: Label = 100;
+    let mut scenario = Scenario::new();
+    let [sender, other] = [2; 2].map(|shard| scenario.spawn_peer(shard));
+    let Spawned { root, admin } = scenario.escrow;
+    let watches =
+        vec![(scenario.create_monitor(sender), 0), (scenario.create_monitor(other), PROOF)];
+    scenario.call(root, "watch_each", watches);
+    scenario.call(admin, SUSPEND, ());
+    scenario.call(sender.root, "send", (root, 100..100 + MESSAGE_COUNT));
+    for component in [sender, other] {
+        scenario.call(component.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+        scenario.client.run_until_idle();
+    }
+    scenario.call(admin, RESUME, ());
+    let labels = scenario.read_labels();
+    assert!(labels[..10].contains(&PROOF) && labels.last() == Some(&0), "{labels:?}");
+}
