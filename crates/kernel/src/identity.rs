@@ -113,7 +113,8 @@ pub struct Resolver {
     /// The promise's creator, in `promise.shard`.
     pub creator: HolderId,
     pub role: ResolverRole,
-    /// How many promises it has waited for; see [`crate::promises::cycles`].
+    /// How many promises it has waited for; see [`crate::promises::cycles`]. The count of a promise that
+    /// a session has named starts at 1.
     pub wait_count: u32,
 }
 
@@ -147,6 +148,11 @@ impl Resolver {
 
     pub fn get_creator(self) -> Sender {
         Sender { shard: self.promise.shard, holder: self.creator }
+    }
+
+    /// False only for a session's promise without a name, which nobody else can hold.
+    pub fn may_have_followers(self) -> bool {
+        !self.creator.is_session || self.wait_count > 0
     }
 
     /// This resolver as another component receives it.

@@ -210,6 +210,9 @@ impl Kernel {
             let sequence = self.get_channel_mut(flow.peer).outbox.end;
             self.record_sent_outcome(flow.sender, flow.peer, sequence);
         }
+        if flow.destination == Destination::Subscribers {
+            self.channels.get_link_mut(flow.peer).record_forwarded_item();
+        }
         let precedes_proof = flow.destination != Destination::Decrements;
         self.append_item(flow.peer, item, precedes_proof.then_some(flow.sender));
         if let Some(message) = item.get_message() {

@@ -84,7 +84,7 @@ pub struct Link {
     first_retransmit_time: Option<MonotonicTime>,
     /// One past the last segment with an outcome, a subscription or the notice of an unconfirmed promise.
     promise_item_end: u64,
-    /// The same, for the items that one of another shard can have caused.
+    /// The same, for the items that one of another shard can have caused, and the subscriptions of followers.
     forwarded_item_end: u64,
     /// No promise item was acknowledged after this time.
     promise_ack_time: Option<MonotonicTime>,
@@ -186,12 +186,27 @@ impl Link {
             // The local ID of another shard's decider has the kernel's epoch.
             Item::Settle(..) => decider.is_none_or(|id| id.epoch == HolderId::KERNEL.epoch),
             Item::Confirmation(..) if !item.is_lazy() => true,
+            Item::Origin(..) => true,
             _ => return,
         };
         self.promise_item_end = self.outbox.end + 1;
         if is_forwarded {
-            self.forwarded_item_end = self.promise_item_end;
+            self.record_forwarded_item();
         }
+    }
+
+    /// An item of another shard can have caused the next one.
+    pub fn record_forwarded_item(&mut self) {
+        self.forwarded_item_end = self.outbox.end + 1;
+    }
+
+    /// Counts the promise items so far as forwarded ones.
+    pub fn promote_promise_items(&mut self) {
+        self.forwarded_item_end = self.forwarded_item_end.max(self.promise_item_end);
+    }
+
+    pub fn has_unacknowledged_forwarded_items(&self) -> bool {
+        self.outbox.start < self.forwarded_item_end
     }
 
     /// The peer may have acknowledged segments from `first_sequence` on at `now`.

@@ -5,7 +5,8 @@
 //! so a further *round* asks these shards again, and they answer once the items have arrived.
 //!
 //! A *poll* ends once each channel has arrived up to its end, or after [`POLL_TIMEOUT_US`]. All waiting
-//! components share one poll. This state is volatile, and a poll needs no write.
+//! components share one poll. Any poll releases its timers. A termination needs a *complete* one, which has omitted
+//! no shard and no channel, so it repeats the poll without a time limit. This state is volatile.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,7 +22,7 @@ use crate::{
     scheduler::{Task, TaskKind, TaskState, WorkClass},
 };
 
-/// The longest time for which a timer or a proof waits for polls.
+/// The longest time for which a timer waits for polls.
 const POLL_TIMEOUT_US: u64 = 3_000_000;
 /// Steady traffic through followers would otherwise add rounds until the timeout.
 const MAX_ROUND_COUNT: u8 = 5;
@@ -53,7 +54,15 @@ pub struct PollAnswer {
     id: PollId,
     /// The end of the channel to the polling shard.
     channel_end: u64,
-    promise_item_ends: ChannelEnds,
+    promise_items: PromiseItems,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct PromiseItems {
+    ends: ChannelEnds,
+    /// `ends` omits each channel that has stalled for longer than a poll waits. This is set if one of those
+    /// has an item that a proof may have to follow.
+    has_stalled_channel: bool,
 }
 
 #[derive(Default)]
@@ -70,11 +79,15 @@ struct Poll {
     /// The promise items that answers have reported, by source and destination.
     reported_ends: BTreeMap<(ShardId, ShardId), u64>,
     expiry_time_us: u64,
+    /// The components that had terminated when it began, and need a complete poll.
+    terminations: BTreeSet<HolderId>,
+    is_complete: bool,
 }
 
 impl Poll {
-    fn add_promise_items(&mut self, source: ShardId, ends: ChannelEnds) {
-        for (destination, end) in ends {
+    fn add_promise_items(&mut self, source: ShardId, items: PromiseItems) {
+        self.is_complete &= !items.has_stalled_channel;
+        for (destination, end) in items.ends {
             let reported_end = self.reported_ends.entry((source, destination)).or_default();
             if *reported_end < end {
                 *reported_end = end;
@@ -94,6 +107,10 @@ pub struct Polls {
     resend_time_us: u64,
     /// Each waits for a poll that begins after the given time.
     waiting_components: BTreeSet<(u64, HolderId)>,
+    /// The terminated components that wait for the next poll.
+    terminations: BTreeSet<HolderId>,
+    /// After an incomplete poll, `terminations` start no other before this time.
+    repeat_time_us: u64,
     /// The peers that let a poll time out. Later ones do not wait for them until they send a frame, or until
     /// `unresponsive_end_us`.
     unresponsive_peers: BTreeSet<ShardId>,
@@ -104,12 +121,22 @@ pub struct Polls {
     unanswered_queries: BTreeMap<ShardId, PollQuery>,
 }
 
+impl Polls {
+    /// When the next poll can begin, if anything waits for one.
+    fn find_start_time_us(&self) -> Option<u64> {
+        // A poll that began before the time of a timer would not cover it.
+        let timer_time_us = self.waiting_components.first().map(|(time_us, _)| *time_us);
+        let termination_time_us = self.terminations.first().map(|_| self.repeat_time_us);
+        Some(timer_time_us.into_iter().chain(termination_time_us).min()?.max(self.next_start_us))
+    }
+}
+
 impl Kernel {
     fn iter_peers(&self) -> impl Iterator<Item = ShardId> {
         self.directory.get_shards().iter().copied().filter(|peer| *peer != self.shard)
     }
 
-    /// The timers and proofs that were due before this service time need no further poll.
+    /// The timers that were due before this service time need no further poll.
     pub(crate) fn get_polled_end_us(&self) -> u64 {
         let expired_end_us = (self.get_service_time_us() + 1).saturating_sub(POLL_TIMEOUT_US);
         match self.iter_peers().next() {
@@ -118,11 +145,30 @@ impl Kernel {
         }
     }
 
-    /// Resumes the timers and the termination of `component` once `time_us` needs no further poll.
+    /// Resumes the timers of `component` once `time_us` needs no further poll.
     pub(crate) fn request_poll(&mut self, component: HolderId, time_us: u64) {
         if self.channels.polls.waiting_components.insert((time_us, component)) {
             self.wake_task(POLL_TASK);
         }
+    }
+
+    /// Calls [`Self::finish_termination_poll`] after a complete poll. Returns false if there is no shard to poll.
+    pub(crate) fn request_complete_poll(&mut self, component: HolderId) -> bool {
+        let has_peers = self.iter_peers().next().is_some();
+        let Polls { current, terminations, .. } = &mut self.channels.polls;
+        if has_peers
+            && !current.as_ref().is_some_and(|poll| poll.terminations.contains(&component))
+            && terminations.insert(component)
+        {
+            self.wake_task(POLL_TASK);
+        }
+        has_peers
+    }
+
+    /// A follower or a message depends on a subscription to `peer`, so a complete poll has to follow that. A
+    /// watcher needs no poll, because its own shard holds its proofs.
+    pub(crate) fn record_relayed_subscription(&mut self, peer: ShardId) {
+        self.channels.get_link_mut(peer).promote_promise_items();
     }
 
     /// The earliest service time that waits for a poll.
@@ -135,7 +181,6 @@ impl Kernel {
         let components = self.channels.polls.waiting_components.extract_if(range, |_| true);
         for (time_us, component) in Vec::from_iter(components) {
             self.resume_polled_timers(component, time_us);
-            self.resume_waiting_sweep(component);
         }
     }
 
@@ -146,13 +191,11 @@ impl Kernel {
         self.resume_polled_components();
         let first_time_us = self.get_first_unpolled_time_us();
         let polls = &mut self.channels.polls;
-        // After a failover, a stored time can be ahead of the service time. An earlier poll would not cover it.
-        let start_time_us = first_time_us.map(|time_us| time_us.max(polls.next_start_us));
         if polls.current.is_none() {
             if polls.unresponsive_end_us <= now_us {
                 polls.unresponsive_peers.clear();
             }
-            if start_time_us.is_some_and(|time_us| time_us <= now_us) {
+            if polls.find_start_time_us().is_some_and(|time_us| time_us <= now_us) {
                 self.begin_poll(now_us);
                 return TaskState::Ready;
             }
@@ -164,7 +207,7 @@ impl Kernel {
         let expiry_time_us = polls.current.as_ref().map(|poll| poll.expiry_time_us);
         let has_queries = polls.current.is_some() || !polls.unresponsive_peers.is_empty();
         let wake_times_us = [
-            expiry_time_us.or(start_time_us),
+            expiry_time_us.or(polls.find_start_time_us()),
             first_time_us.map(|time_us| time_us + POLL_TIMEOUT_US),
             has_queries.then_some(polls.resend_time_us),
         ];
@@ -179,6 +222,7 @@ impl Kernel {
         let paced_count = peers.len().saturating_sub(UNPACED_PEER_COUNT) as u64;
         polls.next_start_us = now_us + paced_count * INTERVAL_PER_PEER_US;
         polls.resend_time_us = now_us;
+        let is_complete = peers.is_disjoint(&polls.unresponsive_peers);
         let peers = peers.difference(&polls.unresponsive_peers);
         polls.current = Some(Poll {
             id,
@@ -186,6 +230,8 @@ impl Kernel {
             next_round: BTreeMap::new(),
             reported_ends: BTreeMap::new(),
             expiry_time_us: now_us + POLL_TIMEOUT_US,
+            terminations: std::mem::take(&mut polls.terminations),
+            is_complete,
         });
     }
 
@@ -210,13 +256,14 @@ impl Kernel {
         let is_finished =
             |poll: &mut Poll| poll.awaited_peers.is_empty() || poll.expiry_time_us <= now_us;
         let Some(mut poll) = self.channels.polls.current.take_if(is_finished) else { return };
-        poll.add_promise_items(self.shard, self.list_promise_item_ends(poll.id));
+        poll.add_promise_items(self.shard, self.list_promise_items(poll.id));
         let peers = BTreeSet::from_iter(self.iter_peers());
         let polls = &mut self.channels.polls;
         // In a later round, a peer may be waiting for another one.
         if poll.id.round == 0 {
             polls.unresponsive_peers.extend(poll.awaited_peers.keys());
         }
+        poll.is_complete &= poll.awaited_peers.is_empty();
         poll.id.round += 1;
         poll.awaited_peers = std::mem::take(&mut poll.next_round);
         poll.awaited_peers
@@ -224,21 +271,35 @@ impl Kernel {
         if poll.id.round == MAX_ROUND_COUNT || is_finished(&mut poll) {
             polls.polled_end_us = poll.id.due_end_us;
             polls.unresponsive_end_us = now_us + POLL_TIMEOUT_US;
+            if poll.is_complete
+                && (poll.id.round == MAX_ROUND_COUNT || poll.awaited_peers.is_empty())
+            {
+                poll.terminations
+                    .into_iter()
+                    .for_each(|component| self.finish_termination_poll(component));
+            } else {
+                polls.terminations.append(&mut poll.terminations);
+                polls.repeat_time_us = now_us + self.config.retransmit_timeout.as_micros() as u64;
+            }
         } else {
             (polls.current, polls.resend_time_us) = (Some(poll), now_us);
         }
     }
 
-    /// Omits the channels that have stalled for longer than a poll waits. Includes the items that may have been
-    /// acknowledged during the poll, because their destination may have answered before they arrived.
-    fn list_promise_item_ends(&self, id: PollId) -> ChannelEnds {
+    /// Includes the items that may have been acknowledged during the poll, because their destination may have
+    /// answered before they arrived.
+    fn list_promise_items(&self, id: PollId) -> PromiseItems {
         let (now, timeout) = (self.now.monotonic, Duration::from_micros(POLL_TIMEOUT_US));
-        let links = self.channels.links.iter().filter(|(_, link)| !link.is_stalled(now, timeout));
-        links
-            .filter_map(|(peer, link)| {
-                Some((*peer, link.find_promise_item_end(id.round > 0, now, timeout)?))
-            })
-            .collect()
+        let mut items = PromiseItems::default();
+        for (peer, link) in &self.channels.links {
+            match link.find_promise_item_end(id.round > 0, now, timeout) {
+                _ if link.is_stalled(now, timeout) => {
+                    items.has_stalled_channel |= link.has_unacknowledged_forwarded_items()
+                }
+                end => items.ends.extend(end.map(|end| (*peer, end))),
+            }
+        }
+        items
     }
 
     /// A new leader of `peer` gets every backlog report again.
@@ -258,7 +319,7 @@ impl Kernel {
         let link = self.channels.get_link_mut(peer);
         link.mark_foreground();
         let channel_end = link.get_unacknowledged_range().end;
-        Some(PollAnswer { id, channel_end, promise_item_ends: self.list_promise_item_ends(id) })
+        Some(PollAnswer { id, channel_end, promise_items: self.list_promise_items(id) })
     }
 
     /// Follows the segments and the query of each frame of `peer`.
@@ -280,7 +341,7 @@ impl Kernel {
         let Some(mut state) = poll.awaited_peers.remove(&peer) else { return };
         if let Some(answer) = answer.filter(|answer| answer.id == poll.id) {
             state.channel_end.get_or_insert(answer.channel_end);
-            poll.add_promise_items(peer, answer.promise_item_ends);
+            poll.add_promise_items(peer, answer.promise_items);
         }
         if state.channel_end.is_none_or(|end| arrived_end < end) {
             poll.awaited_peers.insert(peer, state);

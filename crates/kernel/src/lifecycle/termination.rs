@@ -1,7 +1,8 @@
 //! Ends a component. Its proof exists only once everything that it sent is saved in the receiving
 //! shards, and its results have [reached their waiters](crate::promises::propagation).
-//! It may also wait for a poll. That brings the notice of a delayed follower to its watchers, and the outcome
-//! of another shard's promise to the component's messages for it.
+//! It may also wait for a complete poll. That brings each delayed subscription to its promise's shard, which
+//! [passes the result on](Kernel::handle_subscribe) for the component. It also brings the outcome of another
+//! shard's promise to the component's messages for it.
 //! Until then its monitors stay pending and its inbox is held.
 //!
 //! The proof does not wait for messages whose target promise is unresolved, because that promise
@@ -35,10 +36,6 @@ impl Kernel {
             self.adjust_module_use(module, -1);
         }
         self.store.delete(StampsKey(component));
-        let now_us = self.get_service_time_us();
-        if let Some(time_us) = self.store.get_mut(DeciderKey(component)) {
-            *time_us = Some(now_us);
-        }
         self.prune_modules(component);
         self.remove_restore_hook(component);
         self.activity.remove_component(component);
@@ -85,25 +82,25 @@ impl Kernel {
 
     /// `component` uses up `resolver`.
     pub(crate) fn record_decider(&mut self, component: HolderId, resolver: Resolver) {
-        if !resolver.creator.is_session {
+        if resolver.may_have_followers() {
             self.require_termination_poll(component);
         }
     }
 
     pub(crate) fn require_termination_poll(&mut self, component: HolderId) {
         if self.store.get(DeciderKey(component)).is_none() {
-            self.store.insert(DeciderKey(component), None);
+            self.store.insert(DeciderKey(component), ());
         }
     }
 
     /// Returns whether the proof of `component` still needs a poll that began after its termination.
     fn await_termination_poll(&mut self, component: HolderId) -> bool {
-        let Some(&Some(time_us)) = self.store.get(DeciderKey(component)) else { return false };
-        let is_awaited = self.get_polled_end_us() <= time_us;
-        if is_awaited {
-            self.request_poll(component, time_us);
-        }
-        is_awaited
+        self.store.get(DeciderKey(component)).is_some() && self.request_complete_poll(component)
+    }
+
+    pub(crate) fn finish_termination_poll(&mut self, component: HolderId) {
+        self.store.remove(DeciderKey(component));
+        self.resume_waiting_sweep(component);
     }
 
     /// Decides whether a message of `sender` that has waited for a promise can go on to its target.

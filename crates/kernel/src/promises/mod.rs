@@ -24,7 +24,7 @@ use crate::{
     channels::frame::Item,
     delivery::routing::{create_failure, wrap_rejection},
     identity::{
-        HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain,
+        HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain, Sender,
         iter_outcome_slots,
     },
     quota::get_follower_charge,
@@ -209,16 +209,25 @@ impl Kernel {
         let is_proxy = promise.shard != self.shard;
         let row = self.get_promise_mut(promise);
         if row.outcome.is_some() {
-            self.queue_late_dependent(promise, may_settle_promises);
-        } else if is_proxy && !std::mem::replace(&mut row.is_subscribed, true) {
+            return self.queue_late_dependent(promise, may_settle_promises);
+        }
+        if is_proxy && !std::mem::replace(&mut row.is_subscribed, true) {
             row.reference_count += 1;
             self.await_confirmation(promise);
             self.send_item(promise.shard, Item::Subscribe(promise));
         }
+        if is_proxy && may_settle_promises && !promise.is_monitor {
+            self.record_relayed_subscription(promise.shard);
+        }
     }
 
+    /// The proof of a settled promise's decider waits for the answer, as for a subscription that came in time.
     pub(crate) fn handle_subscribe(&mut self, source: ShardId, promise: PromiseId) {
-        self.add_subscriber(promise, Subscriber::Shard(source));
+        let kernel = Sender { shard: self.shard, holder: HolderId::KERNEL };
+        let decider = self.find_origin(promise).and_then(|origin| origin.decider);
+        self.run_for_decider(decider.map_or(kernel, Sender::from), |kernel| {
+            kernel.add_subscriber(promise, Subscriber::Shard(source));
+        });
     }
 
     /// Returns the outcome of a settled promise, without counts of its own.

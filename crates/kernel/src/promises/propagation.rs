@@ -36,6 +36,10 @@ pub struct Propagations {
 }
 
 impl Propagations {
+    pub fn has_current_decider(&self) -> bool {
+        self.current_decider.is_some()
+    }
+
     /// Whether a peer is passing on an outcome of `decider`.
     pub fn is_reported(&self, decider: HolderId) -> bool {
         let first = self.peer_reports.range((decider, ShardId(0))..).next();

@@ -124,7 +124,8 @@ impl Kernel {
 
     /// Queues the newest dependent of a promise that had settled before.
     pub(super) fn queue_late_dependent(&mut self, promise: PromiseId, may_settle_promises: bool) {
-        let decider = if may_settle_promises { self.obtain_decider_id() } else { HolderId::KERNEL };
+        let has_decider = may_settle_promises || self.propagations.has_current_decider();
+        let decider = if has_decider { self.obtain_decider_id() } else { HolderId::KERNEL };
         let group = self.create_group(promise, decider);
         let Settlements { groups, sealed_end, running_origin, .. } = &self.settlements;
         if let Some(&QueuedGroup { index, origin }) = groups.get(&promise).and_then(VecDeque::back)

@@ -307,6 +307,7 @@ impl Kernel {
                     ResolverRole::Call
                 };
                 self.attach_reply(&mut message, role);
+                message.reply.iter_mut().for_each(|reply| reply.wait_count = names_promise.into());
                 Ok(Action::Call { message, names_promise })
             }
             Command::Send { target, method, arguments } => {

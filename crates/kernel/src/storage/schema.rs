@@ -176,9 +176,9 @@ define_tables! {
     106 Resident unconfirmed_attempts: UnconfirmedAttemptKey(attempt: PromiseId) => PromiseId;
     /// The watchers that back off with a result or an error of a component. True if there is a result.
     107 Resident delayed_results: DelayedResultKey(component: HolderId, name: LocalName) => bool;
-    /// The components without a proof that have resolved a component's promise or sent to another shard's, each
-    /// with the service time of its termination.
-    108 Lazy deciders: DeciderKey(component: HolderId) => Option<u64>;
+    /// The components whose proof needs a poll: they have resolved a promise that others can follow, or sent to
+    /// another shard's.
+    108 Lazy deciders: DeciderKey(component: HolderId) => ();
     /// Continuations: watches, joins and timers.
     16 Lazy watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;
     /// The watchers whose handler has failed, and whose notification is queued instead of being a dead letter.

@@ -1,6 +1,7 @@
 //! Proofs, timers and messages follow what preceded them, however its work is divided or routed.
 
 mod held_results;
+mod long_outages;
 
 use super::*;
 
