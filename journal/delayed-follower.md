@@ -15,6 +15,23 @@ The cost: a row for each unconfirmed promise, and two items for each dependent i
 
 The notice must reach the receiver's shard before the proof, which failed if the follower was cut off from that shard too. A component that has resolved any component's promise now gets its proof only after a [poll](poll-misses-payment.md). That costs a row for each such component and a poll for its termination, which any unavailable shard delays by up to 3 s. A first attempt polled for every termination, and failed `proof_waits_for_final_messages_but_not_for_unrelated_ones`. The poll would hide the other waits, so their tests now have longer outages.
 
-What remains: an isolation of over 3 s, which `known/proof_overtakes_delayed_follower --isolated --long` shows, and more than 16 hops, which `known/proof_overtakes_long_chain` shows. So does a short isolation if the contract has only ever answered clients: see `known/proof_overtakes_delayed_follower --isolated --client`.
+## Without limits
 
-Tests: `proof_follows_a_result_through_a_follower_that_a_short_outage_isolates`, `proof_follows_a_result_through_a_delayed_subscription_and_failovers`, `proof_waits_for_a_delayed_follower_only_until_its_subscription_is_answered`, `known/proof_overtakes_delayed_follower`.
+The proof still overtook the result after an isolation of over 3 s, over more than 16 hops, and if the contract had answered only clients.
+
+No time limit can be right. The other shards cannot tell an isolated shard whose component has begun to follow from one whose component has not. So a termination now repeats its poll until one is *complete*: every shard has answered each round in time, and no stalled channel holds a follower's subscription or an outcome that a shard passes on. A call whose promise a client has named makes its callee poll too.
+
+A complete poll brings each delayed subscription to its promise's shard. That shard answers it for the promise's [stored decider](result-with-proof-order.md), so the proof [waits for the answer](proof-behind-results.md) through any number of hops.
+
+| Option; only the last was built | Verdict |
+|---|---|
+| Poll only the shards that hold a promise of the contract | Any holder can pass a promise on, and no shard records where to. |
+| Remove the limits on hops and rounds | Steady traffic through followers would withhold proofs for ever. |
+| Let every stalled promise item hold the poll | Failed two tests, in which a watcher's subscription is stalled. Such a watcher's own shard holds its proofs. |
+| Repeat the poll until it is complete, and attribute late answers to the decider | |
+
+**Cost.** While any shard is unavailable, such a contract gets no proof, and calls to it wait. A late subscription to an outcome of a third shard's component costs a row and a frame. Timers' polls take further rounds while outcomes go to proxies.
+
+The limit of 16 hops now matters only for a follower that begins after the contract's termination, which no proof can wait for. By reading, a follower of a promise that its own shard knows as settled passes the outcome on as its own result, and the poll follows that through only four further shards.
+
+Tests: `proof_follows_a_result_through_a_follower_that_a_long_outage_isolates`, `proof_follows_a_result_through_a_long_chain_behind_a_delayed_subscription`, `known/proof_overtakes_long_chain`, `proof_follows_a_result_through_a_follower_that_a_short_outage_isolates`, `proof_follows_a_result_through_a_delayed_subscription_and_failovers`, `proof_waits_for_a_delayed_follower_only_until_its_subscription_is_answered`, `known/proof_overtakes_delayed_follower`.

@@ -6,6 +6,6 @@ Each held result waited outside the inbox, with its own review delay. The first 
 
 Held results now form a lane of the inbox. Later proofs, timers and messages of components follow it. The cost: a promise does not record who decided it, so the later messages of all components wait, until the watch's shard is reachable. Calls of clients do not, unless they contain a proof.
 
-Held results keep their order of arrival, so a late result that itself contains a proof [stays behind](result-with-proof-order.md) a result with its sender's proof. Ordering them would need each outcome's decider.
+That lane was later [divided by decider](result-with-proof-order.md), which removed most of this cost.
 
 Tests: `proof_in_a_result_follows_an_earlier_result_that_contains_a_proof`, `relayed_proof_follows_a_delayed_watch_and_precedes_later_events`, `known/proof_overtakes_held_result`, also with `--message`.

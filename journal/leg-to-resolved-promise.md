@@ -9,6 +9,6 @@ With both shards on one node, the one run that was tried delivered both.
 
 **Fix.** The proof of a component that has sent to another shard's promise waits for a [poll](poll-misses-payment.md), which follows the subscription and its answer.
 
-**Cost.** That poll, which any unavailable shard delays by up to 3 s. After a longer outage of the promise's shard, the promise counts as unresolved.
+**Cost.** That poll, which any unavailable shard delays. It first ended after 3 s, so that a longer outage still cancelled the leg. It now [has no time limit](delayed-follower.md#without-limits).
 
-**Tests.** `proof_follows_a_message_to_a_promise_that_another_shard_has_resolved`, `known/termination_cancels_resolved_leg`.
+**Tests.** `proof_follows_a_message_to_a_promise_that_another_shard_has_resolved`, `proof_follows_a_message_to_a_resolved_promise_whose_shard_is_unreachable_for_long`, `known/termination_cancels_resolved_leg`.

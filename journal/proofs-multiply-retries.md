@@ -6,6 +6,6 @@ Since [a proof follows errors](final-error-order.md), `release_delayed_results` 
 
 While a component multiplies its retries, a proof now ends only the back-off of its calls to the terminated component.
 
-**Open:** for such a caller, the proof again overtakes an error that comes through a tail call or a promise. Ordering those would need each outcome's decider.
+For such a caller, the proof then overtook an error that came through a tail call or a promise. A promise now [stores its outcome's decider](result-with-proof-order.md), so a proof also ends the back-off of the errors that its component decided.
 
-Tests: `known/proofs_multiply_retries`, `known/proof_overtakes_final_error --multiplying`, and the expected failure that adds `--relayed`.
+Tests: `known/proofs_multiply_retries`, `known/proof_overtakes_final_error --multiplying`, also with `--relayed`.

@@ -16,6 +16,8 @@ By reading, and without a test, three backlogs are not reported. A report of pur
 
 **Behind a long outage: open.** No fix is possible. Take two runs. In one, shard 1 confirms a payment while its link to shard 2 is down. In the other, there is no payment and shard 1 never returns. Shard 2 sees the same in both. It must fire the timer in the second, since an unreachable party is what a timeout is for, so it fires it in the first. A second model checked this. It holds for an outage longer than the timer's wait, whatever that wait is, and for none of the other triggers.
 
+A third model agrees, with one qualification: the argument shows a conflict, not an impossibility. A timer that waited for every shard, as [a proof does](delayed-follower.md#without-limits), would keep the order. A proof can do that because it promises no time. A timer is the only way out of a wait for an unavailable shard, so it cannot.
+
 So only the confirmation can wait, and it then confirms the commit of shard 2 instead of shard 1. That confirmation exists: the result of a call, or the return of `send`. Making every acknowledgement wait would let one unavailable shard block a session's calls to all others, and would not cover a component that confirms its own send.
 
 Tests: `timer_follows_messages_that_wait_in_the_flow_queue_of_another_shard`, `timer_does_not_wait_for_the_flow_queue_of_an_unreachable_shard`, `timer_follows_a_message_that_a_short_outage_delays`, `timer_follows_a_burst_whose_reports_reached_a_previous_leader`, `known/timeout_overtakes_payment --partition`, and the expected failure with `--long`.
