@@ -232,10 +232,11 @@ impl Kernel {
         if exceeds_credit {
             self.record_long_flow(flow.to_key(), item.get_message());
         }
-        if flow.is_foreground_item(&item) {
+        let is_foreground = flow.is_foreground_item(&item);
+        if is_foreground {
             self.record_queued_item(flow, item.get_message());
-            self.channels.reports.record_growth(flow);
         }
+        self.channels.reports.record_growth(flow, is_foreground);
         self.store.insert(flow.to_item_key(index), item);
         self.add_to_backlog(flow, 1);
     }
