@@ -17,7 +17,9 @@ A notification that has to wait joins a lane for its set of deciders and proofs.
 | A lane for each watcher | A resident row for each of a hub's waiters, and no order among them. |
 | A lane for each set of deciders and proofs | All events of a lane wait for the same things. |
 
-**Cost.** Up to 20 bytes in each settled promise, a conversion of all promises from format 2, one item for each relayed outcome, and a row for each held result.
+**Cost.** Up to 20 bytes in each promise that its callee did not settle directly, a conversion of all promises from format 2, one item for each relayed outcome, and a row for each held result.
+
+The first version stored the origin in every settled promise. The simulator's `broadcast` offence then took 43.0 ms with seed 2, against a limit of 41.9 ms. It had taken 40.7 ms against 41.3 ms.
 
 By reading, only the first decider of a chain is known. If a result is a relay's own only because it followed a settled promise, and the relay's proof arrives earlier in another relayed result, the two keep their order of arrival.
 

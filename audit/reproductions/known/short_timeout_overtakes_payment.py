@@ -15,11 +15,13 @@ def reproduce() -> tuple[bool, str]:
     assert leaders[1] != leaders[2], leaders
     escrow = cluster.connect_client(leaders[1]).open_session(shard=1).import_name("escrow")
     escrow.call("get_events")
+    assert cluster.send_http(leaders[2], "/v1/components/escrow/call/get_events", {})[0] == 200
     cluster.block_directions([(leaders[1], leaders[2])])
     time.sleep(0.1)
     escrow.start_call("record_event", event="payment").wait_for_ack()
     arguments = {"delay_ms": 10 if IS_CONTROL else 9}
-    assert cluster.send_http(leaders[2], "/v1/components/escrow/call/set_deadline", arguments)[0] == 200
+    response = cluster.send_http(leaders[2], "/v1/components/escrow/call/set_deadline", arguments)
+    assert response[0] == 200, response
     time.sleep(1)
     cluster.block_directions([])
     assert wait_until(lambda: len(escrow.call("get_events")) == 2, 60)

@@ -122,11 +122,11 @@ impl Kernel {
     /// Stores `outcome` in this shard's record or proxy, or releases it if `promise` has no holder.
     pub(crate) fn settle_promise(&mut self, promise: PromiseId, outcome: Outcome<Identity>) {
         let outcome = self.review_upgrade_marker(promise, outcome);
-        let origin = origins::Origin::from_decider(self.get_current_decider());
+        let decider = self.get_current_decider();
         let row = self.store.get_mut(PromiseKey(promise)).filter(|row| row.outcome.is_none());
         let Some(row) = row else { return self.release_outcome(&outcome) };
         (row.outcome, row.wait_state) = (Some(outcome), None);
-        row.origin.get_or_insert(origin);
+        row.record_decider(decider);
         let (charge, contains_promise) = (row.get_charge(self.shard), row.contains_promise());
         let was_subscribed = std::mem::take(&mut row.is_subscribed);
         // A subscriber that settles another promise goes through the queue, not the stack. So does a

@@ -12,7 +12,7 @@ use crate::{
     storage::{rows::Promise, schema::PromiseKey},
 };
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     /// `None` if it is unknown.
     pub decider: Option<ComponentId>,
@@ -21,9 +21,9 @@ pub struct Origin {
 }
 
 impl Origin {
-    const UNKNOWN: Self = Self { decider: None, is_relayed: true };
+    pub const UNKNOWN: Self = Self { decider: None, is_relayed: true };
 
-    pub(super) fn from_decider(Sender { shard, holder }: Sender) -> Self {
+    fn from_decider(Sender { shard, holder }: Sender) -> Self {
         match holder.is_session || holder.epoch == HolderId::KERNEL.epoch {
             true => Self::UNKNOWN,
             false => Self { decider: Some(holder.to_component(shard)), is_relayed: false },
@@ -31,7 +31,7 @@ impl Origin {
     }
 }
 
-/// Reads the last field of a [`Promise`], which the earliest rows of format version 3 lack.
+/// Reads the last field of a [`Promise`], which takes no byte if it is absent.
 pub fn deserialize_origin<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Origin>, D::Error> {
     Ok(Option::deserialize(input).unwrap_or_default())
 }
@@ -43,7 +43,17 @@ impl Promise {
             self.outcome,
             Some(Ok(_) | Err(Rejection { reason: Reason::Failed { .. }, .. }))
         );
-        (is_result && !promise.is_monitor).then(|| self.origin.unwrap_or(Origin::UNKNOWN))
+        (is_result && !promise.is_monitor).then(|| self.origin.unwrap_or(self.get_implied_origin()))
+    }
+
+    fn get_implied_origin(&self) -> Origin {
+        Origin { decider: self.callee, is_relayed: self.callee.is_none() }
+    }
+
+    /// `decider` has settled the promise. An origin that preceded the outcome stays.
+    pub(super) fn record_decider(&mut self, decider: Sender) {
+        let origin = Origin::from_decider(decider);
+        self.origin = self.origin.or((origin != self.get_implied_origin()).then_some(origin));
     }
 }
 

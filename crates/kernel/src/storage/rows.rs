@@ -236,8 +236,8 @@ pub struct Promise {
     pub wait_state: Option<Box<WaitState>>,
     /// Present once an outcome has contained the promise, or a search for a cycle has visited it.
     pub cycle_state: Option<Box<CycleState>>,
-    /// Of the outcome, which it can precede. This must stay the last field.
-    #[serde(deserialize_with = "deserialize_origin")]
+    /// Of the outcome, which it can precede. Absent if `callee` implies it. This must stay the last field.
+    #[serde(deserialize_with = "deserialize_origin", skip_serializing_if = "Option::is_none")]
     pub origin: Option<Origin>,
 }
 

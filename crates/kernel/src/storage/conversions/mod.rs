@@ -1,6 +1,7 @@
 //! How the rows of earlier versions become those of [`super::schema`]. See `docs/formats.md`.
 
 mod dead_letters;
+mod promises;
 mod settlements;
 mod timers;
 mod v2_history;
@@ -32,8 +33,11 @@ const CONVERSIONS: &[Conversion] = &[
         HistoryKey::TAG,
         convert_value::<v2_history::History, Vec<UpgradeRecord>>,
     ),
-    // Appends an absent `origin`.
-    Conversion::from_values(FormatVersion::V3, PromiseKey::TAG, convert_value::<Promise, Promise>),
+    Conversion::from_values(
+        FormatVersion::V3,
+        PromiseKey::TAG,
+        convert_value::<promises::PromiseWithoutOrigin, Promise>,
+    ),
     Conversion::from_rows(FormatVersion::V3, DeadLetterKey::TAG, dead_letters::copy_context),
     Conversion::from_rows(FormatVersion::V3, AlarmKey::TAG, timers::move_timer),
     Conversion::from_rows(FormatVersion::V3, LaneKey::TAG, timers::add_timer_prerequisite),
