@@ -16,5 +16,8 @@ that map has arrived. Every node records added nodes outside its store. A file t
 **Not fixable.** A block-level image of a one-node cluster, started after the growth with no reachable peer, reads the same bytes and receives the same packets as that cluster after a power failure.
 Any rule that stops the first makes every restart of a one-node cluster wait for an operator. The node stops at the first packet of a real peer. `known/old_sole_voter_leads --block-image` shows it.
 
+A second model checked this argument by reading, and agrees. The growth can only be learned from the disk, which the image replaces; from the network, which is silent;
+or from the configuration, which is `seeds`. The age of the image or a new boot of the machine also follow a power failure. A device's or machine's identity would detect an image on other hardware, but not one that is restored in place.
+
 **Tests.** `isolated_disk_from_before_a_higher_replica_count_does_not_lead` and `isolated_copy_of_a_sole_founder_without_seeds_does_not_lead` in `crates/host/tests/cluster/replica_count.rs`;
 `known/old_sole_voter_leads`, `known/old_sole_voter_replaces_majority` and `known/removed_node_blocks_sole_voter`.

@@ -2,7 +2,12 @@
 
 - **Found by:** a model acting as a tester, on real processes.
 - **How it showed:** A survivor was forced, and then killed. Another, with a shorter log, was forced and confirmed 10 writes. When the first restarted, the second deleted its replica. The first then waited for the lost node's log position, so the shard was unavailable. No link was blocked.
-- **Cause:** Each forced membership has removed the other survivor. [`supersedes_forced_membership`](timed-out-force-recover.md) orders them by log position, which does not tell which was forced later. It prefers the longer log, which an operator forces first, even while that replica is recovering. Before that rule, the first `Removal` to arrive decided, which was usually the serving leader's.
-- **Why the rule stays:** Without it, two serving survivors often both deleted their replicas, which loses the whole shard. With it, one replica remains.
-- **A possible fix:** A recovering forced replica sends no `Removal` and yields to a serving leader. It would not help once that replica has recovered. Keeping both replicas and reporting the conflict would cover both cases.
-- **Open; no fix was tried.** Test: the expected failure `known/stopped_survivor_deletes_successor`.
+- **Cause:** Each forced membership has removed the other survivor. An [earlier fix](timed-out-force-recover.md) ordered them by log position, which does not tell which was forced later, and deleted the loser. Old voters that had replaced a forced survivor could delete it too.
+- **Fix:** No replica is deleted on the word of a diverged membership. Two memberships have diverged if the newer lists a member that the older has removed, which one history never does. Each survivor also continues in its own range of serials, so that two histories assign no address twice, and stay distinguishable after their survivors have left. A leader announces itself to the other history, whose replicas are fenced if they are recovering or have the lower priority. Status names them.
+- **Rejected, not built:** Stopping both sides, because a serving shard should stay available. A history ID in the membership, because release 0.2 could not decode it.
+- **Tests:** `known/stopped_survivor_deletes_successor`, also with `--reverse`; `replication/delayed_force_recover_of_other_survivor --both --either-history`; and `crates/replication/tests/cluster/divergence.rs`.
+- **Cost:** One new peer message. A fenced node must be wiped.
+- **What remains:**
+  - Two survivors that both lead cannot tell which was forced later, so the later one can be the one that is fenced. `--reverse --paused` is expected to fail.
+  - The fence is in memory. A fenced side with several voters that restarts as a whole serves until the next contact.
+  - [Paused voters](returning-voters.md) whose membership still lists the survivor are deleted. Their logs cannot show which writes were confirmed after the forced recovery.

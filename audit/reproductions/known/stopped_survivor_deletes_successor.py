@@ -1,9 +1,11 @@
 """A forced survivor that was stopped before another was forced must not delete that one's replica when it restarts.
 
 The second survivor's log is shorter than the first's. No link is ever blocked, and the control group keeps its majority.
-With --control the first survivor is not forced.
+With --control the first survivor is not forced. With --reverse it has the higher node ID, and so the priority.
+With --paused it is only paused, so that both survivors lead when they meet.
 """
 
+import sys
 import time
 
 from support import COUNTER_V1, IS_CONTROL, Cluster, run_reproduction, wait_until
@@ -11,6 +13,7 @@ from support import COUNTER_V1, IS_CONTROL, Cluster, run_reproduction, wait_unti
 PATH = "/v1/components/counter/call/increment"
 CONTACT_DURATION_S = 15
 SHARD = 2
+IS_PAUSED = "--paused" in sys.argv and not IS_CONTROL
 
 
 def reproduce() -> tuple[bool, str]:
@@ -20,7 +23,7 @@ def reproduce() -> tuple[bool, str]:
     print(f"{control_nodes=}, {nodes=}")
     assert 2 * len(set(control_nodes) - set(nodes)) > len(control_nodes)
     lost_node = cluster.get_shard_status(SHARD)["leader"]
-    first_survivor, second_survivor = (node for node in nodes if node != lost_node)
+    first_survivor, second_survivor = sorted(set(nodes) - {lost_node}, reverse="--reverse" in sys.argv)
 
     def force_shard(node: int) -> None:
         command = ("cluster", "force-recover", SHARD, node, "--accept-data-loss")
@@ -35,11 +38,11 @@ def reproduce() -> tuple[bool, str]:
         force_shard(first_survivor)
         cluster.call_method("counter", "increment", amount=0)
         time.sleep(2)
-    cluster.stop_node(first_survivor)
+    (cluster.pause_node if IS_PAUSED else cluster.stop_node)(first_survivor)
     cluster.start_node(second_survivor)
     force_shard(second_survivor)
     totals = [cluster.call_method("counter", "increment", amount=1) for _ in range(10)]
-    cluster.start_node(first_survivor)
+    (cluster.resume_node if IS_PAUSED else cluster.start_node)(first_survivor)
     time.sleep(CONTACT_DURATION_S)
     cluster.print_status()
     for node in cluster.list_reachable_nodes():

@@ -4,7 +4,7 @@ Three voters of five are permanently lost. A partition isolates the first surviv
 the command times out. The operator recovers from the second survivor, which confirms writes. Clients then reach the first
 survivor again, before its peer does. The control never delivers the delayed request.
 With `--both` the first request arrives in time, and the operator forces the second survivor anyway.
-`--either-history` then requires only that one of their replicas remains.
+`--either-history` then requires only that one history serves, and that the other's replica is fenced and kept.
 """
 
 import asyncio
@@ -110,6 +110,9 @@ async def run_scenario() -> str:
             responses = [await call_counter(node, "increment", amount=1) for node in nodes]
             if responses != [(200, {"result": total}) for total in (11, 12)]:
                 raise PromiseViolation(f"the survivors do not serve one history: {responses=}")
+            status = await cluster.get_shard_status(1)
+            if not any("is fenced" in reason for reason in status["waiting_for"]):
+                raise PromiseViolation(f"no replica of the other history remains: {status=}")
             return "one survivor serves the counter"
         force_count = cluster.get_log_path(FIRST_SURVIVOR).read_text().count("forcing this replica")
         responses = [await call_counter(node, "get") for node in (FIRST_SURVIVOR, SECOND_SURVIVOR)]

@@ -6,8 +6,12 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
 use vatwork_types::NodeId;
 
+use crate::count_forced_recoveries;
+
 /// Far more replicas than a group adds while one of its members is out of contact.
 const MAX_UNKNOWN_SERIAL_COUNT: u32 = 1 << 12;
+/// How many disjoint ranges of serials the survivors of one membership choose from.
+const SERIAL_RANGE_COUNT: u32 = 64;
 
 /// The term and index of a log entry, ordered by how recent a log that ends there is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -101,10 +105,14 @@ impl Membership {
     }
 
     /// Removes every member but `survivor`, including those that unknown later memberships added.
+    ///
+    /// The next serial depends on the survivor's node, so that the histories of two survivors do
+    /// not assign the same address.
     pub fn reduce_to_sole_voter(&mut self, survivor: Address) {
         let member = Member { serial: survivor.serial, role: MemberRole::Voter, boot_id: None };
         self.members = [(survivor.node, member)].into();
-        self.last_serial.0 += MAX_UNKNOWN_SERIAL_COUNT;
+        let range_index = survivor.node.0 % SERIAL_RANGE_COUNT;
+        self.last_serial.0 += (1 + 2 * range_index) * MAX_UNKNOWN_SERIAL_COUNT;
     }
 
     /// Whether raft-rs can use it, and serials remain for its successors.
@@ -135,11 +143,26 @@ impl Membership {
             && self.get_member(address).is_none()
     }
 
-    /// Orders the memberships of two forced survivors, each of which has removed the other, so
-    /// that at most one deletes its replica.
-    pub fn supersedes_forced_membership(&self, other: &Self) -> bool {
-        crate::count_forced_recoveries(other.position.term) > 0
-            && (self.position, self.get_voter_nodes()) > (other.position, other.get_voter_nodes())
+    /// Whether neither of two committed memberships succeeds the other, which only a forced
+    /// recovery can cause. Within one history a removed member never returns, and only a forced
+    /// recovery skips serials.
+    pub fn has_diverged_from(&self, other: &Self) -> bool {
+        let (older, newer) =
+            if self.position < other.position { (self, other) } else { (other, self) };
+        let forced_count = count_forced_recoveries(older.position.term);
+        let has_other_serial_range = forced_count > 0
+            && forced_count == count_forced_recoveries(newer.position.term)
+            && older.last_serial.0.abs_diff(newer.last_serial.0) >= MAX_UNKNOWN_SERIAL_COUNT;
+        has_other_serial_range || newer.iter_members().any(|(member, _)| older.has_removed(member))
+    }
+
+    /// Orders diverged histories. Ordinary changes of their memberships preserve the order.
+    pub fn has_priority_over(&self, other: &Self) -> bool {
+        let get_key = |membership: &Self| {
+            let forced_count = count_forced_recoveries(membership.position.term);
+            (forced_count, membership.last_serial, membership.get_voter_nodes())
+        };
+        get_key(self) > get_key(other)
     }
 
     pub fn iter_members(&self) -> impl Iterator<Item = (Address, MemberRole)> {

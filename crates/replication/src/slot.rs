@@ -114,6 +114,11 @@ impl Slot {
         message: Message,
     ) {
         let sender = Address { node: from, serial: message.sender };
+        if let Some(replica) = self.get_replica_mut()
+            && replica.intercept_diverged_message(environment, sender, &message.body)
+        {
+            return;
+        }
         match message.body {
             Body::BootstrapQuery { nonce, initial_nodes } => {
                 if let Some(body) = self.answer_bootstrap_query(nonce, &initial_nodes) {
@@ -131,12 +136,9 @@ impl Slot {
                     self.write_tombstone(environment, ReplicaRecord::default());
                 }
             }
-            Body::Invitation(membership)
-            | Body::VoterInvitation { membership, .. }
-            | Body::Removal(membership)
-                if self.get_replica().is_some_and(|replica| {
-                    replica.membership.supersedes_forced_membership(&membership)
-                }) => {}
+            Body::DivergedLeader(membership) => {
+                self.handle_diverged_leader(environment, from, membership)
+            }
             Body::Invitation(membership) => self.handle_invitation(environment, sender, membership),
             Body::VoterInvitation { boot_id, membership } if boot_id == environment.boot_id => {
                 self.handle_voter_invitation(environment, membership)
@@ -255,6 +257,22 @@ impl Slot {
             && replica.address.serial == member.serial
         {
             replica.accept_invitation();
+        }
+    }
+
+    /// A tombstone of another history would otherwise refuse every message of `leader`.
+    fn handle_diverged_leader(
+        &mut self,
+        environment: &mut Environment,
+        leader: NodeId,
+        membership: Membership,
+    ) {
+        if let SlotState::Removed(record) = &self.state
+            && record.membership.has_diverged_from(&membership)
+            && membership.has_removed(Address { node: environment.node, serial: record.serial })
+        {
+            tracing::info!(shard = %self.shard, %leader, "a tombstone adopts a diverged history");
+            self.write_tombstone(environment, ReplicaRecord { membership, ..record.clone() });
         }
     }
 

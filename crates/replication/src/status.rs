@@ -40,6 +40,7 @@ pub enum WaitReason {
     Leader,
     IntactLogs { nodes: BTreeSet<NodeId> },
     PossibleMembers,
+    DivergedHistory { leader: NodeId },
 }
 
 /// Why a replica has refused an operator's override. It is unchanged.
@@ -93,6 +94,12 @@ impl fmt::Display for WaitReason {
             Self::PossibleMembers => formatter.write_str(
                 "a newer cluster map from a peer; if data_dir is a copy, for a peer with newer data, \
                  or for `vatwork cluster vouch` if no newer copy has ever run",
+            ),
+            Self::DivergedHistory { leader } => write!(
+                formatter,
+                "an operator: `force-recover` has left two histories, and node {leader} led the \
+                 other one. This replica is fenced, and may hold the only copy of confirmed writes. \
+                 See \"Two histories of one shard\" in docs/operations.md"
             ),
             Self::Leader => formatter.write_str("a leader"),
             Self::IntactLogs { nodes } => write!(

@@ -4,6 +4,7 @@
 //! which would let a leader's stalled disk stall the group.
 
 mod apply;
+mod divergence;
 mod election;
 mod handover;
 mod leadership;
@@ -49,6 +50,8 @@ pub(crate) struct Replica {
     incoming_snapshot: Option<IncomingSnapshot>,
     persistence: Persistence,
     recovery: Recovery,
+    /// The leader of a diverged history that has fenced this replica.
+    fencing_leader: Option<NodeId>,
     election: Election,
     /// The default unless this replica leads.
     leadership: Leadership,
@@ -104,8 +107,10 @@ impl Replica {
         if self.is_removed() {
             return;
         }
-        self.advance_recovery(environment);
-        self.advance_election(environment);
+        if !self.is_fenced() {
+            self.advance_recovery(environment);
+            self.advance_election(environment);
+        }
         self.advance_leadership(environment);
         self.persist_changes(environment);
         self.send_raft_messages(environment);
@@ -223,6 +228,9 @@ impl Replica {
     }
 
     fn get_wait_reason(&self) -> Option<WaitReason> {
+        if let Some(leader) = self.fencing_leader {
+            return Some(WaitReason::DivergedHistory { leader });
+        }
         if !self.has_state && !self.recovery.is_recovering() {
             let snapshot = self.incoming_snapshot.as_ref();
             let received_bytes = snapshot.map_or(0, |snapshot| snapshot.received_bytes);

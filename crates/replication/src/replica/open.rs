@@ -122,6 +122,7 @@ impl Replica {
             has_state: record.base.index == 0,
             incoming_snapshot: None,
             recovery: Default::default(),
+            fencing_leader: None,
             election: Default::default(),
             leadership: Default::default(),
             deadline: Some(environment.now),
@@ -230,6 +231,7 @@ impl Replica {
             self.raft.raft_log.applied,
         );
         self.membership = record.membership;
+        self.fencing_leader = None;
         self.election = Default::default();
         self.end_recovery(environment);
         self.write_replica_record(environment);

@@ -320,7 +320,7 @@ impl Replica {
         is_disk_copied: bool,
     ) -> Result<bool, OverrideError> {
         let recovery = &self.recovery;
-        if self.get_leader().is_some() || recovery.get_wait_reason().is_none() {
+        if self.get_leader().is_some() || self.is_fenced() || recovery.get_wait_reason().is_none() {
             return Ok(false);
         }
         if recovery.is_log_incomplete {

@@ -1,5 +1,6 @@
 //! Runs replicators on in-memory disks, joined by a simulated network.
 
+mod divergence;
 mod elections;
 mod harness;
 mod membership;

@@ -1,0 +1,78 @@
+//! What happens when two histories of one group meet, as after two survivors were forced.
+//!
+//! Each may hold confirmed writes that the other lacks, so neither deletes a replica of the other.
+//! A leader announces itself to the other history's members. Those that are recovering, or whose
+//! history has the lower priority, are fenced: they keep their data and take no further part.
+
+use std::collections::BTreeSet;
+
+use vatwork_types::NodeId;
+
+use super::Replica;
+use crate::{
+    environment::Environment,
+    membership::{Address, Membership, Serial},
+    message::{Body, LogReport},
+};
+
+impl Replica {
+    pub(super) fn is_fenced(&self) -> bool {
+        self.fencing_leader.is_some()
+    }
+
+    /// Handles every message to a fenced replica, and any that carries a diverged membership.
+    /// Returns false for all others.
+    pub fn intercept_diverged_message(
+        &mut self,
+        environment: &mut Environment,
+        sender: Address,
+        body: &Body,
+    ) -> bool {
+        if self.is_fenced() {
+            // A restarted sole voter of the other history needs an answer from every node.
+            if let Body::RecoveryQuery { nonce } = *body
+                && self.membership.get_member(sender).is_none()
+            {
+                let (boot_id, report) = (environment.boot_id, LogReport::default());
+                let answer = Body::RecoveryAnswer { nonce, boot_id, report };
+                environment.send_message(self.shard, Serial::NONE, sender, answer);
+            }
+            return true;
+        }
+        let (Body::Invitation(membership)
+        | Body::VoterInvitation { membership, .. }
+        | Body::Removal(membership)
+        | Body::DivergedLeader(membership)) = body
+        else {
+            return false;
+        };
+        if !self.membership.has_diverged_from(membership) {
+            return false;
+        }
+        let is_from_leader = matches!(body, Body::DivergedLeader(_) | Body::Invitation(_));
+        if is_from_leader
+            && (self.recovery.is_recovering() || !self.membership.has_priority_over(membership))
+        {
+            self.fence_replica(environment, sender.node);
+        } else if self.is_leader() {
+            self.announce_leadership(environment, sender.node, membership);
+        }
+        true
+    }
+
+    fn fence_replica(&mut self, environment: &mut Environment, leader: NodeId) {
+        tracing::error!(shard = %self.shard, %leader, "fencing a replica whose history has diverged");
+        self.fencing_leader = Some(leader);
+        self.step_down(environment);
+        self.schedule_immediate_step();
+    }
+
+    fn announce_leadership(&self, environment: &mut Environment, peer: NodeId, other: &Membership) {
+        let mut nodes = BTreeSet::from_iter(other.members.keys().copied().chain([peer]));
+        nodes.remove(&self.address.node);
+        for node in nodes {
+            let body = Body::DivergedLeader(self.membership.clone());
+            self.send_message(environment, Address::from_node(node), body);
+        }
+    }
+}

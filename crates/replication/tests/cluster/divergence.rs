@@ -1,0 +1,125 @@
+//! Two histories of one group, which forced recoveries have separated.
+
+use vatwork_replication::WaitReason;
+use vatwork_types::NodeId;
+
+use crate::harness::*;
+
+fn force_survivor(cluster: &mut Cluster, node: NodeId) {
+    cluster.run_for_ms(2000);
+    // The oracle follows the newest history, whose terms can equal those of another.
+    cluster.groups.get_mut(&SHARD).unwrap().oracle = Default::default();
+    let now = cluster.get_time();
+    cluster.get_replicator(node).force_sole_voter(now, SHARD).unwrap();
+    cluster.run_for_ms(2000);
+}
+
+fn start_cluster(node_count: u32, replica_count: u32) -> Cluster {
+    let mut cluster = Cluster::start(node_count, replica_count);
+    cluster.commit_writes(10);
+    cluster.wait_until_converged();
+    cluster
+}
+
+#[track_caller]
+fn assert_fenced(cluster: &Cluster, node: NodeId, expected_last_index: u64) {
+    let status = cluster.get_status(node);
+    assert!(matches!(status.waiting_for, Some(WaitReason::DivergedHistory { .. })), "{status:?}");
+    assert!(status.has_state && status.last_index >= expected_last_index, "{status:?}");
+}
+
+#[test]
+fn restarted_survivor_is_fenced_by_its_successor_until_its_disk_is_replaced() {
+    for (first, second) in [(NODE_2, NODE_3), (NODE_3, NODE_2)] {
+        let mut cluster = start_cluster(3, 3);
+        cluster.crash_node(NODE_1);
+        cluster.crash_node(second);
+        force_survivor(&mut cluster, first);
+        let last_index = cluster.get_status(first).last_index;
+        cluster.crash_node(first);
+        cluster.start_node(second);
+        force_survivor(&mut cluster, second);
+        cluster.commit_writes(10);
+
+        cluster.start_node(first);
+        let now = cluster.get_time();
+        cluster.get_replicator(first).set_possible_members(now, SHARD, [second].into(), true);
+        cluster.run_for_ms(5000);
+        assert_fenced(&cluster, first, last_index);
+        cluster.commit_writes(10);
+
+        // The fenced replica does not block the recovery of the other history's sole voter.
+        cluster.crash_node(second);
+        cluster.start_node(second);
+        let now = cluster.get_time();
+        cluster.get_replicator(second).set_possible_members(now, SHARD, [first].into(), true);
+        cluster.commit_writes(10);
+
+        cluster.replace_disk(first, Disk::default());
+        cluster.start_all_nodes();
+        cluster.wait_until_converged();
+    }
+}
+
+#[test]
+fn one_of_two_grown_histories_is_fenced_and_none_is_deleted() {
+    let mut cluster = start_cluster(5, 5);
+    for node in [NODE_3, NODE_4, NODE_5] {
+        cluster.replace_disk(node, Disk::default());
+    }
+    let (first_nodes, second_nodes) = ([NODE_1, NODE_3], [NODE_2, NODE_4]);
+    for node in first_nodes {
+        second_nodes.iter().for_each(|&other| cluster.block_both_ways(node, other));
+    }
+    force_survivor(&mut cluster, NODE_1);
+    force_survivor(&mut cluster, NODE_2);
+    cluster.start_node(NODE_3);
+    cluster.start_node(NODE_4);
+    cluster.run_for_ms(5000);
+    assert_eq!(cluster.get_status(NODE_1).voters, first_nodes.into());
+    assert_eq!(cluster.get_status(NODE_2).voters, second_nodes.into());
+    let last_index = cluster.get_status(NODE_1).last_index;
+
+    cluster.network.blocked_links.clear();
+    cluster.run_for_ms(5000);
+    first_nodes.iter().for_each(|&node| assert_fenced(&cluster, node, last_index));
+    assert_eq!(cluster.get_status(NODE_2).voters, second_nodes.into());
+    cluster.commit_writes(10);
+}
+
+#[test]
+fn voters_that_replaced_a_forced_survivor_do_not_delete_it() {
+    let mut cluster = start_cluster(4, 3);
+    cluster.isolate_node(NODE_3);
+    cluster.outdated_nodes.insert(NODE_3);
+    cluster.set_target_nodes(SHARD, create_node_set([1, 2, 4]));
+    force_survivor(&mut cluster, NODE_3);
+    let last_index = cluster.get_status(NODE_1).last_index;
+
+    cluster.network.blocked_links.clear();
+    cluster.run_for_ms(5000);
+    for node in [NODE_1, NODE_2, NODE_4] {
+        assert_fenced(&cluster, node, last_index);
+    }
+    assert_eq!(Vec::from_iter(cluster.iter_ready_leaders(SHARD)), [NODE_3]);
+}
+
+#[test]
+fn tombstone_of_a_stopped_survivor_joins_its_successor() {
+    let mut cluster = start_cluster(3, 3);
+    cluster.crash_node(NODE_1);
+    cluster.crash_node(NODE_3);
+    cluster.set_target_nodes(SHARD, create_node_set([2]));
+    force_survivor(&mut cluster, NODE_2);
+    cluster.start_node(NODE_1);
+    cluster.wait_until(|cluster| cluster.find_status(NODE_1, SHARD).is_none());
+    cluster.crash_node(NODE_2);
+    cluster.set_target_nodes(SHARD, create_node_set([1, 3]));
+    cluster.isolate_node(NODE_3);
+    cluster.start_node(NODE_3);
+    force_survivor(&mut cluster, NODE_3);
+
+    cluster.network.blocked_links.clear();
+    cluster.commit_writes(10);
+    cluster.wait_until_converged();
+}
