@@ -82,7 +82,18 @@ This is again an answer that depends on free space, but never on a minority's, a
 alternative was to let the loop continue to half a reserve, where every client is refused. Waiting instead of failing needs a
 termination that can overtake queued upgrades, which was not built.
 
-## What remains
+## Space for compactions
 
 Writing those rows at up to 140 MB/s left a backlog whose ordinary compaction needed 1.8 GB for a moment, which is more than
-the reserve. A single runaway stops with a third of the available space left besides; many at once leave less.
+the reserve. A model reproduced it: twelve writers on a disk of 1 GiB took the free space to 0. We first blamed the unbounded level 0,
+but counting the backlog as used space changed nothing, and the manifest showed no compaction above 150 MB. The cause was the scrub: it suspends the deletion
+of obsolete files for 5 s at a time, so the inputs of all compactions in that time added up. It now reopens its view once the free space has fallen by a quarter
+of what was available, or by 8 MiB if that is more.
+
+A backlog can still exceed the reserve by itself, so RocksDB's estimate of it counts as used, and growth waits while it would not fit. No test shows that case. It is never subtracted from
+the reserve, so it refuses no client. Stalling writes in RocksDB was rejected: it would block the threads that send heartbeats.
+`replication/compaction_fills_disk` tests the scrub.
+
+## What remains
+
+The quota does not slow a component that only overwrites its rows. Whether such writes can build as large a backlog was not measured.

@@ -169,6 +169,10 @@ impl Store {
         build_successor(&self.data_directory, self.header, self.options, Some(&salvage))
     }
 
+    pub(crate) fn estimate_compaction_bytes(&self) -> u64 {
+        self.database.estimate_compaction_bytes()
+    }
+
     /// Empties the block cache, and starts to flush the write buffers and memtables.
     pub(crate) fn release_caches(&self) {
         self.state.request_flush();

@@ -22,6 +22,8 @@ use crate::{
 
 /// How long truncation waits for the flush that it has requested before it tries again.
 const FLUSH_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Replaces [`FLUSH_RETRY_INTERVAL`] while proposals wait for truncation.
+const URGENT_FLUSH_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this node is not the ready leader of shard={shard}")]
@@ -39,6 +41,8 @@ pub struct Replicator {
     slots: BTreeMap<ShardId, Slot>,
     /// Set while truncation waits for a flush.
     truncation_deadline: Option<MonotonicTime>,
+    /// Whether the entries that wait for truncation take too much of the disk's free space.
+    is_truncation_urgent: bool,
 }
 
 impl Replicator {
@@ -55,7 +59,12 @@ impl Replicator {
         state: Arc<dyn StateStore>,
     ) -> Self {
         let environment = Environment::new(config, node, boot_id, log, state);
-        Self { environment, slots: BTreeMap::new(), truncation_deadline: None }
+        Self {
+            environment,
+            slots: BTreeMap::new(),
+            truncation_deadline: None,
+            is_truncation_urgent: false,
+        }
     }
 
     /// Loads a shard that the log lists. It must precede every other input for that shard.
@@ -213,7 +222,8 @@ impl Replicator {
     }
 
     /// Makes the local replica the only member of a group that has permanently lost its majority. It
-    /// then grows back to its target nodes, and any other replica that returns deletes its data.
+    /// then grows back to its target nodes, and any other replica that returns deletes its data,
+    /// unless its history has diverged from this one.
     ///
     /// Committed entries that the local replica lacks are lost, so choose the one with the most
     /// recent log.
@@ -281,10 +291,12 @@ impl Replicator {
             .ok_or(NotLeader { shard })
     }
 
-    /// Whether the host should stop proposing for now, to keep memory bounded.
+    /// Whether the host should stop proposing for now, to keep memory and the log bounded.
     pub fn is_congested(&self, shard: ShardId) -> bool {
-        self.get_replica(shard)
-            .is_some_and(|replica| replica.is_congested(&self.environment.config))
+        self.is_truncation_urgent
+            || self
+                .get_replica(shard)
+                .is_some_and(|replica| replica.is_congested(&self.environment.config))
     }
 
     /// Does a bounded amount of work for each group that has any, and submits one log batch.
@@ -369,25 +381,34 @@ impl Replicator {
         Some((self.slots.get_mut(&shard)?.get_replica_mut()?, &mut self.environment))
     }
 
-    fn is_log_too_large(&self) -> bool {
+    /// The size of the reclaimable entries beyond `max_log_bytes`.
+    fn get_excess_log_bytes(&self) -> u64 {
         let replicas = self.slots.values().filter_map(Slot::get_replica);
         let reclaimable_bytes: u64 = replicas.map(Replica::get_reclaimable_bytes).sum();
-        reclaimable_bytes > self.environment.config.max_log_bytes
+        reclaimable_bytes.saturating_sub(self.environment.config.max_log_bytes)
     }
 
     /// Requests a flush only if the flushes that the state store does by itself are not enough.
     fn truncate_logs(&mut self) {
         let now = self.environment.now;
-        self.truncation_deadline.take_if(|deadline| *deadline <= now);
-        if self.truncation_deadline.is_some() || !self.is_log_too_large() {
-            return;
+        let max_excess_bytes = self.environment.retention_capacity_bytes / 4;
+        let mut excess_bytes = self.get_excess_log_bytes();
+        let has_become_urgent = !self.is_truncation_urgent && excess_bytes > max_excess_bytes;
+        self.truncation_deadline.take_if(|deadline| *deadline <= now || has_become_urgent);
+        if self.truncation_deadline.is_none() && excess_bytes > 0 {
+            for replica in self.slots.values_mut().filter_map(Slot::get_replica_mut) {
+                replica.truncate_log(&mut self.environment);
+            }
+            excess_bytes = self.get_excess_log_bytes();
+            if excess_bytes > 0 {
+                self.environment.state.request_flush();
+                let interval = match excess_bytes > max_excess_bytes {
+                    true => URGENT_FLUSH_RETRY_INTERVAL,
+                    false => FLUSH_RETRY_INTERVAL,
+                };
+                self.truncation_deadline = Some(now + interval);
+            }
         }
-        for replica in self.slots.values_mut().filter_map(Slot::get_replica_mut) {
-            replica.truncate_log(&mut self.environment);
-        }
-        if self.is_log_too_large() {
-            self.environment.state.request_flush();
-            self.truncation_deadline = Some(now + FLUSH_RETRY_INTERVAL);
-        }
+        self.is_truncation_urgent = excess_bytes > max_excess_bytes;
     }
 }

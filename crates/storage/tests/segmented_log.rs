@@ -595,3 +595,24 @@ fn salvaged_entries_of_a_shard_were_once_stored_together() {
     }
     assert!(salvaged_entry_count > 500, "salvaged_entry_count={salvaged_entry_count}");
 }
+
+#[test]
+fn sparse_segment_is_released_before_garbage_accumulates() {
+    let directory = create_directory();
+    let (log, shard) = (open_log(directory.path()), SHARDS[1]);
+    let record = LogRecord::SetMetadata { key: "idle".to_owned(), value: vec![7].into() };
+    commit_batches(&log, [vec![record]]);
+    let first_file_name = read_stable_files(directory.path()).into_keys().next().unwrap();
+    for _ in 0..3 * SEGMENT_BYTES / 300 {
+        let record = LogRecord::SetReplicaRecord { shard, record: vec![1; 250].into() };
+        commit_batches(&log, [vec![record]]);
+        // The writer changes segments only once the allocator has a spare.
+        while read_files(directory.path()).len() < 2 {
+            std::thread::yield_now();
+        }
+    }
+    drop(log);
+    assert!(!read_files(directory.path()).contains_key(&first_file_name));
+    let handle = open_log(directory.path()).create_handle(|| ());
+    assert_eq!(handle.get_metadata("idle"), Some(vec![7].into()));
+}

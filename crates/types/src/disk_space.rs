@@ -26,6 +26,12 @@ impl DiskSpace {
         Self { free_mib: (free_bytes >> 20).try_into().unwrap_or(u32::MAX), reserve_mib }
     }
 
+    /// Counts up to `byte_count` of the available space as used. The reserve is not affected.
+    pub fn subtract_available_bytes(self, byte_count: u64) -> Self {
+        let used_mib = (byte_count.min(self.get_available_bytes()) >> 20) as u32;
+        Self { free_mib: self.free_mib - used_mib, ..self }
+    }
+
     pub fn get_free_bytes(self) -> u64 {
         u64::from(self.free_mib) << 20
     }

@@ -172,7 +172,9 @@ impl Pacer {
         let mut next_key = None;
         view.scan_shard(cursor.shard, &cursor.key, |key, value| {
             self.add_bytes(key.len() + value.len() + ROW_OVERHEAD_BYTES);
-            if self.slice_bytes == 0 && (self.is_stopped || Instant::now() >= deadline) {
+            if self.slice_bytes == 0
+                && (self.is_stopped || Instant::now() >= deadline || view.exceeds_space_budget())
+            {
                 next_key = Some([key, &[0]].concat());
                 return ControlFlow::Break(());
             }

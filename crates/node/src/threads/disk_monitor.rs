@@ -12,14 +12,13 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) fn start_disk_monitor(data_directory: PathBuf, events: EventSender) -> io::Result<()> {
     let mut reported = measure_disk_space(&data_directory)?;
     events.send(Event::DiskMeasured(reported));
-    let report_changes = move || {
+    let report_measurements = move || {
         loop {
             thread::sleep(MEASUREMENT_INTERVAL);
-            let disk_space = measure_disk_space(&data_directory).unwrap_or(reported);
-            if std::mem::replace(&mut reported, disk_space) != disk_space {
-                events.send(Event::DiskMeasured(disk_space));
-            }
+            // An unchanged value is reported too, because the compaction backlog may have changed.
+            reported = measure_disk_space(&data_directory).unwrap_or(reported);
+            events.send(Event::DiskMeasured(reported));
         }
     };
-    thread::Builder::new().name("disk-monitor".to_owned()).spawn(report_changes).map(drop)
+    thread::Builder::new().name("disk-monitor".to_owned()).spawn(report_measurements).map(drop)
 }

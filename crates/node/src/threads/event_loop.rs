@@ -146,7 +146,10 @@ impl EventLoop {
             }
             Event::WorkerOutputs(outputs) => self.host.handle_worker_outputs(now, outputs),
             Event::LogSynced => {}
-            Event::DiskMeasured(disk_space) => self.host.set_disk_space(disk_space),
+            Event::DiskMeasured(disk_space) => {
+                let compaction_bytes = self.store.estimate_compaction_bytes();
+                self.host.set_disk_space(disk_space.subtract_available_bytes(compaction_bytes))
+            }
             Event::StoreDamage(shards) => self.host.set_store_damage(shards),
             Event::StatusRequested(sender) => {
                 let mut storage = self.scrubber.get_status();

@@ -205,3 +205,16 @@ fn snapshot_gets_the_full_rate_only_if_a_copy_is_missing_or_the_log_grows_quickl
         );
     }
 }
+
+#[test]
+fn proposals_wait_for_truncation_on_a_nearly_full_disk() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.get_replicator(NODE_1).set_disk_space(DiskSpace::new(0, 1 << 30));
+    cluster.write_probability = 1.0;
+    cluster.wait_until(|cluster| {
+        let log_bytes = cluster.get_status(NODE_1).log_bytes;
+        assert!(log_bytes < 3 * create_small_config().max_log_bytes / 2, "log_bytes={log_bytes}");
+        cluster.get_committed_count() > 2000
+    });
+    cluster.wait_until_converged();
+}

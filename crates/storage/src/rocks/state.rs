@@ -20,7 +20,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DataBlockIndexType,
-    Options, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions,
+    Options, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions, properties,
 };
 use vatwork_types::{
     ShardId,
@@ -113,6 +113,15 @@ impl RocksState {
         let mut cache = self.cache.clone();
         cache.set_capacity(0);
         cache.set_capacity(self.cache_bytes);
+    }
+
+    /// An estimate of the disk space that the compactions which are due can take until they finish.
+    /// It falls to 0 without further writes.
+    pub fn estimate_compaction_bytes(&self) -> u64 {
+        let get_property =
+            |name| self.database.property_int_value(name).ok().flatten().unwrap_or(0);
+        get_property(properties::ESTIMATE_PENDING_COMPACTION_BYTES)
+            .min(get_property(properties::LIVE_SST_FILES_SIZE))
     }
 
     /// Clears every shard that is not in `retained_shards`.

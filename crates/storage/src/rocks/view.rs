@@ -12,6 +12,7 @@ use vatwork_types::ShardId;
 
 use super::{
     database::{OpenError, build_common_options, convert_error, convert_open_error, try_scan_rows},
+    space::measure_disk_space,
     state::{RocksState, get_shard_keys},
 };
 use crate::uncached::{READ_BYTES, evict_cached_pages, open_direct};
@@ -19,19 +20,25 @@ use crate::uncached::{READ_BYTES, evict_cached_pages, open_direct};
 /// Tables are opened when a scan reaches them, so that a bad one fails only the shards in its range.
 const MAX_OPEN_TABLE_COUNT: i32 = 64;
 const INDEX_CACHE_BYTES: usize = 1 << 20;
+/// A disk view may see the free space fall by this much, or by a quarter of the available space.
+const MIN_PINNED_BYTES: u64 = 8 << 20;
 
 /// The rows of a state store, either as its process sees them or as its files hold them.
 pub struct StateView {
     database: Arc<DB>,
-    _pinned_files: Option<PinnedFiles>,
+    pinned_files: Option<PinnedFiles>,
 }
 
 /// While it exists, the database deletes no obsolete file.
-struct PinnedFiles(Arc<DB>);
+struct PinnedFiles {
+    database: Arc<DB>,
+    /// The free disk space below which the view is to be dropped.
+    min_free_bytes: u64,
+}
 
 impl Drop for PinnedFiles {
     fn drop(&mut self) {
-        if let Err(error) = self.0.enable_file_deletions() {
+        if let Err(error) = self.database.enable_file_deletions() {
             tracing::error!(%error, "cannot resume the deletion of obsolete table files");
         }
     }
@@ -40,19 +47,24 @@ impl Drop for PinnedFiles {
 impl RocksState {
     /// The current rows, including those that only memory or an open file descriptor still holds.
     pub fn open_live_view(&self) -> StateView {
-        StateView { database: self.get_database().clone(), _pinned_files: None }
+        StateView { database: self.get_database().clone(), pinned_files: None }
     }
 
     /// The flushed rows, read from the device and without the block cache: what a restart would
-    /// find. It keeps obsolete files on the disk, so drop it within seconds.
+    /// find. It keeps obsolete files on the disk, so drop it within seconds, and
+    /// as soon as it [exceeds its budget](StateView::exceeds_space_budget).
     pub fn open_disk_view(&self) -> Result<StateView, OpenError> {
         let (database, directory) = (self.get_database(), self.get_database().path());
         database.disable_file_deletions().map_err(|error| convert_error(directory, error))?;
-        let _pinned_files = Some(PinnedFiles(database.clone()));
+        let min_free_bytes = measure_disk_space(directory).map_or(0, |space| {
+            let budget_bytes = (space.get_available_bytes() / 4).max(MIN_PINNED_BYTES);
+            space.get_free_bytes().saturating_sub(budget_bytes)
+        });
+        let pinned_files = Some(PinnedFiles { database: database.clone(), min_free_bytes });
         let newest_table = find_newest_table(database)?;
         evict_metadata_files(directory);
         let has_direct_reads = open_direct(&directory.join("CURRENT")).is_some();
-        let view = StateView { _pinned_files, ..StateView::open(directory, has_direct_reads)? };
+        let view = StateView { pinned_files, ..StateView::open(directory, has_direct_reads)? };
         // A truncated manifest is a valid older one.
         if find_newest_table(&view.database)? < newest_table.min(find_newest_table(database)?) {
             let message = format!("the manifest ends before table={newest_table:?}");
@@ -80,6 +92,14 @@ fn evict_metadata_files(directory: &Path) {
 }
 
 impl StateView {
+    /// Whether the obsolete files that this view keeps may take too much of the disk.
+    pub fn exceeds_space_budget(&self) -> bool {
+        self.pinned_files.as_ref().is_some_and(|pinned| {
+            measure_disk_space(pinned.database.path())
+                .is_ok_and(|space| space.get_free_bytes() < pinned.min_free_bytes)
+        })
+    }
+
     /// Opens the files of a store that is not running, and changes none of them.
     pub fn open_files(directory: &Path) -> Result<Self, OpenError> {
         Self::open(directory, false)
@@ -96,7 +116,7 @@ impl StateView {
         options.set_use_direct_reads(has_direct_reads);
         let database = DB::open_for_read_only(&options, directory, false)
             .map_err(|error| convert_open_error(directory, error))?;
-        Ok(Self { database: database.into(), _pinned_files: None })
+        Ok(Self { database: database.into(), pinned_files: None })
     }
 
     /// Visits the stored keys of `shard` from `start_key` on, which is empty or one of those keys.

@@ -1,7 +1,8 @@
 //! The log's only writing thread. It combines every waiting batch into one frame and one sync.
 //!
 //! Segments are released oldest first. An idle shard's few entries would retain an old segment for
-//! ever, so while the log is mostly garbage, each frame also copies some of the oldest live values.
+//! ever, so while the log or that segment is mostly garbage, each frame also copies some of the
+//! oldest live values.
 
 use std::{
     io,
@@ -25,6 +26,8 @@ use super::{
 
 /// Copying starts when garbage exceeds the live bytes by this many full segments.
 const GARBAGE_SEGMENT_COUNT: u64 = 4;
+/// Copying also starts when the oldest closed segment is this many times as large as its live values.
+const SPARSE_SEGMENT_FACTOR: u64 = 16;
 /// A frame copies this fraction of a full segment, plus twice the size of the previous new records.
 const COPY_STEPS_PER_SEGMENT: u64 = 128;
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -113,7 +116,12 @@ impl LogWriter {
         let usages = index.segments.range(segment_number..).map(|(_, usage)| usage);
         let live_bytes: u64 = usages.clone().map(|usage| usage.live_bytes).sum();
         let closed_bytes: u64 = usages.rev().skip(1).map(|usage| usage.written_bytes).sum();
-        if closed_bytes <= 2 * live_bytes + GARBAGE_SEGMENT_COUNT * self.segment_bytes {
+        let oldest = &index.segments[&segment_number];
+        let is_oldest_sparse =
+            closed_bytes > 0 && oldest.live_bytes * SPARSE_SEGMENT_FACTOR < oldest.written_bytes;
+        if !is_oldest_sparse
+            && closed_bytes <= 2 * live_bytes + GARBAGE_SEGMENT_COUNT * self.segment_bytes
+        {
             return Ok(());
         }
         if self.copied_segment_number != segment_number || self.pending_copies.is_empty() {
