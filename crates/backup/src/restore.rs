@@ -18,6 +18,7 @@ use vatwork_types::{
     ShardId,
     backup::{ArchiveId, BackupRequest, BackupResponse, RestoreStep, decode_chunk},
     format::FormatVersion,
+    request::RequestError,
 };
 
 use crate::{
@@ -34,6 +35,15 @@ pub struct RestoreSummary {
     pub generation: u32,
     #[serde(flatten)]
     pub archive: ArchiveSummary,
+}
+
+/// The refusal of a cluster that is in use. `summary` has the cluster's generation, and so describes
+/// the earlier restore if that was of the same archive.
+#[derive(Debug, thiserror::Error)]
+#[error("{cause}")]
+pub struct ClusterInUse {
+    pub summary: RestoreSummary,
+    cause: anyhow::Error,
 }
 
 /// Changes nothing unless the archive is intact and the cluster has never had a component.
@@ -54,9 +64,14 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
         generation: choose_generation(&header.generations),
         version: FormatVersion::CURRENT,
     };
-    let generation = match cluster.send_request(ShardId::CONTROL, begin).await? {
-        Some(BackupResponse::Generation(generation)) => generation,
-        response => return Err(Error::from_unexpected_response(response).into()),
+    let generation = match cluster.send_request(ShardId::CONTROL, begin).await {
+        Ok(Some(BackupResponse::Generation(generation))) => generation,
+        Ok(response) => return Err(Error::from_unexpected_response(response).into()),
+        Err(cause) if is_conflict(&cause) => {
+            let summary = RestoreSummary { generation: map.generation, archive };
+            return Err(ClusterInUse { summary, cause }.into());
+        }
+        Err(error) => return Err(error),
     };
     // The original cluster may have created a shard after the backup, so a shard that the archive
     // lacks needs the new generation too.
@@ -77,8 +92,14 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
         restore.run_step(shard, RestoreStep::Finish).await
     };
     try_join_all(shards.iter().map(resume_shard)).await?;
+    let summary = RestoreSummary { generation, archive };
+    (cluster.report_progress)(Progress::FinishingRestore(&summary));
     restore.run_step(ShardId::CONTROL, RestoreStep::Finish).await?;
-    Ok(RestoreSummary { generation, archive })
+    Ok(summary)
+}
+
+fn is_conflict(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Refused(RequestError::Conflict { .. })))
 }
 
 /// Two restores of one archive know nothing of each other, so only chance can separate them.

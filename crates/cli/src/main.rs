@@ -4,6 +4,7 @@ mod commands;
 mod connection;
 mod input;
 mod output;
+mod run_marker;
 mod runtime;
 
 use std::{io, process::ExitCode};

@@ -8,7 +8,7 @@ use vatwork_abi::services::Placement;
 use vatwork_client::{DeploymentOutcome, EncodedArguments, Error, Operator, SpawnOptions};
 use vatwork_types::{ComponentId, ShardId, hash_module, request::RequestError};
 
-use crate::{connection::ConnectionOptions, input, output::OutputOptions};
+use crate::{connection::ConnectionOptions, input, output::OutputOptions, run_marker::RunMarker};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -68,11 +68,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let (module, placement) = (hash_module(&wasm), (arguments.shard, arguments.dedicated));
     let fingerprint = input::compute_fingerprint(&(module, &start_arguments, &labels, placement));
     let start_deployment = async |operator: &Operator| -> Result<_> {
-        // A repetition continues, so that it finishes the reservation.
-        if let Err(error) = operator.check_name_is_available(name).await
-            && !operator.is_deployment_unfinished(name, &fingerprint).await?
-        {
-            return Err(error.into());
+        match operator.check_name_is_available(name).await {
+            Ok(None) => {}
+            Ok(Some(_)) => retract_failed_report(operator, name).await?,
+            // A repetition continues, so that it finishes the reservation.
+            Err(_) if operator.is_deployment_unfinished(name, &fingerprint).await? => {}
+            Err(error) => return Err(error.into()),
         }
         operator.upload_module(wasm).await?;
         let shard = arguments.select_shard(operator).await?;
@@ -102,8 +103,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 manifest.name, manifest.version
             ),
         )?;
+        let marker = RunMarker::for_deployment(&reservation.key);
+        marker.create_file();
         let reservation =
             connection.apply_timeout(operator.mark_deployment_reported(name, reservation)).await?;
+        marker.remove_file()?;
         match connection.apply_timeout(operator.finish_deployment(name, reservation)).await {
             // The request may still commit, and a retry would then be a new deployment.
             Err(error) if !is_conflict(&error) => {
@@ -116,6 +120,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
             result => result,
         }
     })
+}
+
+/// Lets this run repeat one of this machine that failed while it marked its reservation as reported.
+async fn retract_failed_report(operator: &Operator, name: &str) -> Result<()> {
+    let has_failed = |key: &str| RunMarker::for_deployment(key).get_age().is_some();
+    match operator.retract_deployment_report(name, has_failed).await? {
+        Some(key) => RunMarker::for_deployment(&key).remove_file(),
+        None => Ok(()),
+    }
 }
 
 fn is_conflict(error: &anyhow::Error) -> bool {

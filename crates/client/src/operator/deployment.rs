@@ -5,7 +5,8 @@
 //! The reservation is unfinished until the caller has the result, because the component may exit
 //! by then. A repetition takes it over, so exactly one of several equal deployments can finish it.
 //! A caller that may give up on finishing first marks it as reported. After a termination, an equal
-//! deployment is then refused, because it can be a repetition or a new one.
+//! deployment is then refused, because it can be a repetition or a new one, unless its caller knows
+//! that the report failed and retracts it.
 
 use vatwork_abi::{
     ModuleHash,
@@ -19,6 +20,8 @@ use vatwork_types::{
 
 use super::{Deployment, Operator, SpawnOptions, StartArguments};
 use crate::{Error, Result, generate_key};
+
+const REPORTED_KEY_SUFFIX: &str = "-reported";
 
 pub enum DeploymentOutcome {
     Created(Deployment),
@@ -94,23 +97,43 @@ impl Operator {
         name: &str,
         reservation: NameReservation,
     ) -> Result<NameReservation> {
-        self.update_reservation(name, NameReservation { is_reported: true, ..reservation }).await
+        let key = format!("{}{REPORTED_KEY_SUFFIX}", reservation.key);
+        self.update_reservation(name, key, NameReservation { is_reported: true, ..reservation })
+            .await
+    }
+
+    /// Undoes [`Self::mark_deployment_reported`] if `has_failed` holds for the key of the reservation
+    /// that was passed to it, and then returns that key. It must hold only if that caller has not
+    /// reported success.
+    pub async fn retract_deployment_report(
+        &self,
+        name: &str,
+        has_failed: impl FnOnce(&str) -> bool,
+    ) -> Result<Option<String>> {
+        let Some(current) = self.exchange_reservation(name, None, None).await? else {
+            return Ok(None);
+        };
+        let key = current.key.strip_suffix(REPORTED_KEY_SUFFIX).filter(|key| has_failed(key));
+        let Some(key) = key.map(str::to_owned) else { return Ok(None) };
+        let retracted = NameReservation { is_reported: false, ..current };
+        self.update_reservation(name, generate_key(), retracted).await?;
+        Ok(Some(key))
     }
 
     /// A `Conflict` if a repetition has taken over `reservation`, and so reports the success.
     pub async fn finish_deployment(&self, name: &str, reservation: NameReservation) -> Result<()> {
-        self.update_reservation(name, NameReservation { is_finished: true, ..reservation })
-            .await
-            .map(drop)
+        let finished = NameReservation { is_finished: true, ..reservation };
+        self.update_reservation(name, generate_key(), finished).await.map(drop)
     }
 
-    /// Replaces the reservation that has the key of `updated`, under a new key.
+    /// Replaces the reservation that has the key of `updated`, under `new_key`.
     async fn update_reservation(
         &self,
         name: &str,
+        new_key: String,
         mut updated: NameReservation,
     ) -> Result<NameReservation> {
-        let expected_key = std::mem::replace(&mut updated.key, generate_key());
+        let expected_key = std::mem::replace(&mut updated.key, new_key);
         match self.exchange_reservation(name, Some(expected_key), Some(updated.clone())).await? {
             Some(current) if current.spawn_key == updated.spawn_key && current != updated => {
                 Err(create_conflict(format!(
