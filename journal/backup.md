@@ -112,4 +112,7 @@ On five local nodes, with 16 MiB read at `--rate 1` and the control leader's nod
 The new one finished its first attempt in 20 s, across four drains. That was one run each, and it was not repeated on many machines. An attempt
 that fails during the capture costs little, so there are now ten.
 
-A node that stops still takes its captures with it, so a backup does not finish during a rolling restart that is faster than it.
+A node that stops still takes its captures with it, so each node of a rolling restart ended one attempt, and ten of them the backup. For an hour such
+attempts now do not count. The command asks the holder whether it still has the cut, so that damaged rows do count. `known/restarts_exhaust_backup_attempts`,
+which a model wrote, tests it. The backup still finishes only once no holder restarts during its read. Captures that survive a restart would need
+checkpoints on disk, which were not built.

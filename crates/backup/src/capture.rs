@@ -31,6 +31,9 @@ use vatwork_types::{
 use crate::{Cluster, Progress, archive::Header, cluster::check_cluster_version};
 
 const MAX_ATTEMPT_COUNT: u32 = 10;
+/// Until then, an attempt that a stopped node ends does not count: a rolling restart ends one for
+/// each node.
+const RESTART_TOLERANCE_DURATION: Duration = Duration::from_secs(3600);
 /// Multiplied by the number of attempts so far, because changes of leader come in bursts.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A cut that is not released by then expires instead.
@@ -43,6 +46,10 @@ const MAX_READ_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Debug, thiserror::Error)]
 #[error("a name changed, or a shard or a rollout was added, during the capture")]
 struct OutlineChanged;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the node that held the capture of shard={0} has stopped, or the cut has expired")]
+struct CaptureLost(ShardId);
 
 /// Groups, each with the index of its next chunk.
 type ReadQueue = VecDeque<(ShardId, u64)>;
@@ -62,16 +69,25 @@ pub async fn capture_cluster<S: ChunkSink>(
 ) -> Result<S> {
     let record = ControlRequest::RecordAction { key: generate_key(), action: action.to_owned() };
     cluster.apply_timeout(ShardId::CONTROL, cluster.operator.send_control(record)).await?;
-    let mut attempt_count = 0;
+    let (mut attempt_count, mut tolerance_deadline) = (1, None);
     loop {
-        attempt_count += 1;
         match attempt_capture(cluster, stale_shards, &create_sink).await {
+            Err(error)
+                if error.is::<CaptureLost>()
+                    && Instant::now()
+                        <= *tolerance_deadline
+                            .get_or_insert(Instant::now() + RESTART_TOLERANCE_DURATION) =>
+            {
+                (cluster.report_progress)(Progress::Restarted(&error));
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
             Err(error) if is_transient(&error) && attempt_count == MAX_ATTEMPT_COUNT => {
                 return Err(error).context(format!("no cut lasted in {attempt_count} attempts"));
             }
             Err(error) if is_transient(&error) => {
                 (cluster.report_progress)(Progress::Restarted(&error));
                 tokio::time::sleep(RETRY_DELAY * attempt_count).await;
+                attempt_count += 1;
             }
             result => return result,
         }
@@ -159,6 +175,17 @@ impl Cut<'_> {
         }
     }
 
+    async fn read_chunk(&self, shard: ShardId, chunk_index: u64) -> Result<Option<Bytes>> {
+        let result = self.run_step(shard, CutStep::Read { chunk_index }).await;
+        // A holder that has found damaged rows still has the cut.
+        if result.as_ref().is_err_and(is_transient)
+            && self.run_step(shard, CutStep::CheckServing).await.as_ref().is_err_and(is_transient)
+        {
+            return result.context(CaptureLost(shard));
+        }
+        result
+    }
+
     async fn capture_groups(&mut self, must_be_serving: bool) -> Result<()> {
         try_join_all(self.iter_groups().map(|shard| self.run_step(shard, CutStep::Prepare)))
             .await?;
@@ -188,9 +215,8 @@ impl Cut<'_> {
         // No row can be interpreted before that of the version, which is among the last.
         let (mut undecoded_chunks, mut has_version) = (Vec::new(), false);
         while !outline.is_complete {
-            let step =
-                CutStep::Read { chunk_index: (chunks.len() + undecoded_chunks.len()) as u64 };
-            let Some(chunk) = self.run_step(ShardId::CONTROL, step).await? else { break };
+            let chunk_index = (chunks.len() + undecoded_chunks.len()) as u64;
+            let Some(chunk) = self.read_chunk(ShardId::CONTROL, chunk_index).await? else { break };
             let mut rows = decode_chunk(&chunk)?.into_iter();
             if let Some((_, &[version])) = rows.find(|(key, _)| *key == CONTROL_FORMAT.version_key)
             {
@@ -257,7 +283,7 @@ impl Cut<'_> {
             sleep_until(due_time).await;
             let _permit = permits.acquire().await?;
             while let Some((shard, chunk_index)) = queue.pop_front() {
-                if let Some(chunk) = self.run_step(shard, CutStep::Read { chunk_index }).await? {
+                if let Some(chunk) = self.read_chunk(shard, chunk_index).await? {
                     queue.push_back((shard, chunk_index + 1));
                     let interval = get_read_interval(chunk.len(), self.cluster.read_mib_per_s);
                     let next_due_time = Instant::now().max(due_time + interval);

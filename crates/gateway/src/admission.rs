@@ -2,13 +2,13 @@
 //!
 //! Commands are always forwarded, because only the kernel can consume their sequence numbers.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use vatwork_api::ClientRequest;
 use vatwork_client::{Client, Operator};
 use vatwork_types::{
     ComponentId, SessionId, ShardId,
-    backup::{BackupRequest, CutStep, RestoreStep},
+    backup::{BackupRequest, CAPTURE_ACTION, CutStep, RestoreStep},
     control::{ActionBatch, ControlRequest},
     inspect::{Query, Report},
     request::{RequestBody, RequestError, ShardRequest},
@@ -16,6 +16,9 @@ use vatwork_types::{
 };
 
 use crate::{authentication::Caller, http::may_store_keys};
+
+/// How long a shard's capture waits for the control group to confirm its audit record.
+const CAPTURE_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) enum Admission {
     Forward(RequestBody),
@@ -138,7 +141,7 @@ fn describe_audited_action(body: &RequestBody) -> Option<String> {
             Capability::Spawner => Some(format!("import spawner session={session}")),
         },
         RequestBody::Backup(_, BackupRequest::Cut(_, CutStep::Prepare)) => {
-            Some("capture the stored data".to_owned())
+            Some(CAPTURE_ACTION.to_owned())
         }
         RequestBody::Backup(
             _,
@@ -195,7 +198,18 @@ pub(crate) async fn prepare_request(
             let Some(action) = action else { return Ok(*body) };
             let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
             let batch = ActionBatch::from_repeatable_action(action, unix_time_us);
-            Operator::new(client).send_control(ControlRequest::RecordActions(batch)).await?;
+            let operator = Operator::new(client);
+            let record = operator.send_control(ControlRequest::RecordActions(batch));
+            match *body {
+                // A backup needs no link between this shard and the control group. The host keeps
+                // the same record on its disk until it has one.
+                RequestBody::Backup(shard, BackupRequest::Cut(..)) if shard != ShardId::CONTROL => {
+                    tokio::time::timeout(CAPTURE_RECORD_TIMEOUT, record)
+                        .await
+                        .unwrap_or(Ok(None))?
+                }
+                _ => record.await?,
+            };
             Ok(*body)
         }
     }

@@ -13,6 +13,9 @@ use crate::{
     state::{Write, WriteSet},
 };
 
+/// The audit record of a [`CutStep::Prepare`].
+pub const CAPTURE_ACTION: &str = "capture the stored data";
+
 pub const UNFINISHED_RESTORE_MESSAGE: &str =
     "a restore is unfinished; if `vatwork restore` was interrupted, run it again";
 
@@ -29,6 +32,7 @@ pub enum BackupRequest {
     Cut(CutId, CutStep),
     Restore(ArchiveId, RestoreStep),
     /// `Read` or `Release`, performed by the node that answered `Resume`, whether or not it leads.
+    /// `CheckServing` only checks that it still has the cut.
     ResumedCut(NodeId, CutId, CutStep),
     /// The control group's [`RestoreStep::Begin`], which precedes every other step. It changes
     /// nothing unless the cluster can load chunks of `version`.

@@ -1,4 +1,4 @@
-//! The audit records of recovery overrides that the control group has yet to confirm.
+//! The audit records of recovery overrides and captures that the control group has yet to confirm.
 //!
 //! An override cannot wait for the control group, which may be the group that it recovers. Its
 //! record enters the node's log before its effects do, so it is durable whenever they are.

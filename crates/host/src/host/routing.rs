@@ -4,7 +4,7 @@ use std::mem;
 
 use vatwork_types::{
     NodeId, Now, ShardId,
-    backup::{BackupRequest, CutId},
+    backup::{BackupRequest, CAPTURE_ACTION, CutId, CutStep},
     control::{ControlRequest, ControlResponse},
     request::{ReplyAddress, Request, RequestBody, RequestError, Response},
     state_machine::Output,
@@ -60,6 +60,17 @@ impl Host {
             }
             RequestBody::Backup(shard, BackupRequest::ResumedCut(holder, ..)) => {
                 self.route_to_cut_holder(now, shard, holder, request)
+            }
+            // The gateway forwards it even if the control group has not confirmed its record.
+            RequestBody::Backup(shard, BackupRequest::Cut(_, CutStep::Prepare))
+                if shard != ShardId::CONTROL =>
+            {
+                self.control_client.record_action(
+                    now,
+                    request.principal.token,
+                    CAPTURE_ACTION.into(),
+                );
+                self.route_input(now, shard, LeaderInput::Request(request))
             }
             _ => self.route_input(now, request.body.get_shard(), LeaderInput::Request(request)),
         }

@@ -100,7 +100,7 @@ impl Worker {
         id: CutId,
         step: CutStep,
     ) -> Result<Response, RequestError> {
-        if !matches!(step, CutStep::Read { .. } | CutStep::Release) {
+        if !matches!(step, CutStep::Read { .. } | CutStep::CheckServing | CutStep::Release) {
             let message = format!("step={step:?} must be sent to the leader");
             return Err(RequestError::Invalid { message });
         }
