@@ -140,6 +140,11 @@ impl Kernel {
             );
             return Err(ServiceError::StartFailed { message });
         }
+        if is_recipient && component == HolderId::KERNEL {
+            let message = "the letter no longer has its recipient or its references, as after the \
+                           loss of a shard: discard the dead letter, and send a new message";
+            return Err(ServiceError::StartFailed { message: message.to_owned() });
+        }
         if is_recipient && self.store.get_live_incarnation(component).is_none() {
             return Err(ServiceError::AlreadyTerminated);
         }

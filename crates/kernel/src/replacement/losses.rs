@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use vatwork_types::{ComponentId, ShardId, state::StateReader};
 
-use super::survey::Survey;
+use super::{keys::RetainedKeys, survey::Survey};
 use crate::{
     audit::{read_row, visit_rows},
     channels::frame::{Item, decode_items},
@@ -38,6 +38,7 @@ pub type LostMessage = (Message, String);
 pub struct Losses {
     pub report: LossReport,
     pub messages: Vec<LostMessage>,
+    pub keys: RetainedKeys,
     pub stale_header: ShardHeader,
     /// Of the kernel's own dead letters. Later ones are copies that an interrupted attempt loaded.
     pub last_dead_letter_sequence: u64,
@@ -47,6 +48,7 @@ impl Losses {
     pub fn find(shard: ShardId, stale_replica: &dyn StateReader, survey: &mut Survey) -> Self {
         let mut losses = Self::default();
         visit_rows(stale_replica, |HeaderKey(()), header| losses.stale_header = header);
+        losses.keys = RetainedKeys::find(stale_replica, losses.stale_header.service_time_us);
         losses.report.has_stale_replica =
             losses.stale_header.origin != ShardOrigin::UnverifiedReplacement;
         visit_rows(stale_replica, |UsageKey(holder), usage| {

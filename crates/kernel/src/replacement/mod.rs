@@ -1,13 +1,14 @@
 //! Replaces shards whose state is lost, while the other shards keep running.
 //!
 //! A replacement has no components. Its rows are those that the lost shard would have if it had
-//! dropped everything: the counts that other shards rely on, and outboxes that release all others
+//! dropped everything but its [idempotency keys](keys): the counts that other shards rely on, and outboxes that release all others
 //! and reject each promise that it could have settled. The other shards need no repair of their own.
 //!
 //! The rows follow from a consistent cut of the survivors. They stay valid after the cut, because a
 //! lost shard sends nothing, and whatever the survivors send it later waits in their outboxes.
 //! See `journal/lost-shards.md`.
 
+mod keys;
 mod losses;
 mod rows;
 mod survey;

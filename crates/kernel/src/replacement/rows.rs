@@ -13,14 +13,15 @@ use vatwork_types::{
 
 use super::{
     create_loss_rejection,
+    keys::SESSION_TABLES,
     losses::Losses,
     survey::{Holding, SentBody, Survey},
 };
 use crate::{
     channels::{MAX_SEGMENT_ITEM_COUNT, frame::Item},
-    identity::{HolderId, Identity, PromiseId, Sender},
+    identity::{HolderId, Identity, Message, PromiseId, Sender},
     promises::value_cycles::CycleSearch,
-    references::bodies::StoredBody,
+    references::{bodies::StoredBody, is_counted},
     storage::{Key, MAX_PAGE_BYTES, encode, rows::*, schema::*},
 };
 
@@ -175,30 +176,53 @@ impl Replacements {
         }
     }
 
-    /// The dead letters come first, under unused keys. One chunk then deletes every other row and
-    /// counts them. So after any prefix of the chunks, another attempt finds each message once.
+    /// The dead letters come first, under unused keys. One chunk then deletes every other row but the
+    /// sessions', and counts them. So after any prefix of the chunks, another attempt finds each message once.
     pub fn take_chunks(
         &mut self,
         shard: ShardId,
         losses: Losses,
         unix_time_us: u64,
     ) -> Vec<WriteSet> {
-        let Losses { messages, stale_header, last_dead_letter_sequence, .. } = losses;
+        let Losses { messages, keys, stale_header, last_dead_letter_sequence, .. } = losses;
         let (holder, first_sequence) = (HolderId::KERNEL, last_dead_letter_sequence + 1);
         let sequences = first_sequence..first_sequence + messages.len() as u64;
         let mut letters = BTreeMap::new();
         for (sequence, (message, cause)) in sequences.clone().zip(messages) {
             let (trace, entry_point) = (message.trace, message.method.clone());
             let summary = DeadLetter { sequence, unix_time_us, trace, entry_point, cause };
-            let event = Event::Message(message.remove_references(shard));
+            let event = Event::Message(self.detach_message(shard, message));
             let letter = encode(&StoredDeadLetter { summary, event });
-            letters.insert(DeadLetterKey(holder, sequence).to_bytes(), letter);
+            letters.insert(DeadLetterKey(holder, sequence).to_bytes(), Some(letter));
         }
         self.put_row(shard, ComponentKey(holder), Component::create_kernel_row());
         let mut chunks = split_into_chunks(&letters);
         chunks.push(create_deletion_chunk(stale_header, sequences));
-        chunks.extend(split_into_chunks(&self.rows.remove(&shard).expect("shard is lost")));
+        for (client, account) in keys.accounts {
+            self.put_row(shard, ClientAccountKey(client), account);
+        }
+        let mut edits = keys.edits;
+        let usage = Some(encode(&Usage::default()));
+        edits.extend(keys.sessions.into_keys().map(|id| (UsageKey(id).to_bytes(), usage.clone())));
+        let rows = std::mem::take(self.rows.get_mut(&shard).expect("shard is lost"));
+        edits.extend(rows.into_iter().map(|(key, value)| (key, Some(value))));
+        chunks.extend(split_into_chunks(&edits));
         chunks
+    }
+
+    /// Returns a copy that holds no count. It can be redelivered if it is for the root of a
+    /// survivor's component, and has no references but roots.
+    fn detach_message(&self, shard: ShardId, message: Message) -> Box<Message> {
+        let is_root = |slot: &Identity| matches!(slot, Identity::Object(_)) && !is_counted(slot);
+        let is_intact = is_root(&message.target)
+            && message.target.get_component().is_some_and(|owner| !self.is_lost(owner.shard))
+            && message.arguments.slots.iter().all(is_root);
+        let intact_parts = is_intact.then(|| (message.target, message.arguments.slots.clone()));
+        let mut copy = message.remove_references(shard);
+        if let Some(parts) = intact_parts {
+            (copy.target, copy.arguments.slots) = parts;
+        }
+        copy
     }
 
     /// Each channel continues where the survivor's end of it is.
@@ -233,7 +257,7 @@ impl Replacements {
     }
 }
 
-/// Keeps only the kernel's dead letters with `sequences`, the epoch, and the count by which the kernel
+/// Keeps only the kernel's dead letters with `sequences`, the session tables, the epoch, and the count by which the kernel
 /// knows that it must compare its channels.
 fn create_deletion_chunk(stale_header: ShardHeader, sequences: Range<u64>) -> WriteSet {
     let (settlements, garbage, admin_records) = Default::default();
@@ -248,18 +272,25 @@ fn create_deletion_chunk(stale_header: ShardHeader, sequences: Range<u64>) -> Wr
     let encode_key = |sequence| DeadLetterKey(HolderId::KERNEL, sequence).to_bytes();
     let mut chunk = WriteSet::default();
     chunk.push(Write::DeleteRange { start: &[], end: &encode_key(sequences.start) });
-    chunk.push(Write::DeleteRange { start: &encode_key(sequences.end), end: &[u8::MAX] });
+    let mut start = encode_key(sequences.end);
+    const { assert!(DeadLetterKey::TAG < SESSION_TABLES[0]) };
+    for tag in SESSION_TABLES {
+        chunk.push(Write::DeleteRange { start: &start, end: &[tag] });
+        start = vec![tag + 1];
+    }
+    chunk.push(Write::DeleteRange { start: &start, end: &[u8::MAX] });
     chunk.push(Write::Put { key: &HeaderKey(()).to_bytes(), value: &encode(&header) });
     chunk.push(Write::Put { key: &UsageKey(HolderId::KERNEL).to_bytes(), value: &encode(&usage) });
     chunk
 }
 
-fn split_into_chunks(rows: &BTreeMap<Vec<u8>, Vec<u8>>) -> Vec<WriteSet> {
+/// A value of `None` deletes its row.
+fn split_into_chunks(rows: &BTreeMap<Vec<u8>, Option<Vec<u8>>>) -> Vec<WriteSet> {
     let mut chunks = Vec::<WriteSet>::new();
     for (key, value) in rows {
         let mut chunk =
             chunks.pop_if(|chunk| chunk.as_bytes().len() < MAX_PAGE_BYTES).unwrap_or_default();
-        chunk.push(Write::Put { key, value });
+        chunk.push(value.as_ref().map_or(Write::Delete { key }, |value| Write::Put { key, value }));
         chunks.push(chunk);
     }
     chunks

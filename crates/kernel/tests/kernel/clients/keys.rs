@@ -468,3 +468,54 @@ fn closed_session_takes_a_longer_retention_from_its_next_opener() {
         assert_eq!(list_sessions(&mut client)[0].idle_timeout_s, expected_s);
     }
 }
+
+#[test]
+fn key_holds_after_a_replacement_that_is_interrupted_after_any_step() {
+    for (step_count, is_pending) in (1..=3).flat_map(|count| [(count, false), (count, true)]) {
+        let mut client = Client::new(3);
+        let ((service, component), principal) =
+            (spawn_component(&mut client, 2), create_principal(2, "a"));
+        let repeat_call = |client: &mut Client| {
+            let mut process = Process::open(client, 3, principal, "payments", 0);
+            let call = create_call(process.import_root(client, component), "add", 1);
+            process.send_command(client, Some("invoice"), call)
+        };
+        if is_pending {
+            client.call_method::<()>(service.admin, SUSPEND, ());
+        }
+        repeat_call(&mut client);
+        client.run_until_idle();
+        let stale_state = client.copy_state(3);
+        client.spawn_service(3);
+        client.force_recovery(3, stale_state);
+        client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
+
+        let lost_shards = client.list_lost_shards();
+        let (_, mut steps) = client.plan_steps_for_shards(&lost_shards).remove(0);
+        assert_eq!(steps.len(), 4);
+        steps.truncate(step_count);
+        client.run_replacement_steps(3, steps);
+        client.advance_time(Duration::from_millis(1));
+        let (_, steps) = client.plan_steps_for_shards(&lost_shards).remove(0);
+        client.load_replacement(3, steps);
+        if is_pending {
+            client.call_method::<()>(service.admin, RESUME, ());
+        }
+        client.run_until_idle();
+        client.audit_state();
+
+        let request_id = repeat_call(&mut client);
+        match client.wait_for_response(request_id) {
+            Response::Settled(Err(rejection)) if is_pending => {
+                assert_eq!(rejection.reason, vatwork_abi::Reason::ResolverDropped)
+            }
+            response => assert_eq!((is_pending, response), (false, create_total(1))),
+        }
+        assert_eq!(client.call_method::<u64>(service.root, "add", 0), 1);
+        client.run_for(Duration::from_secs(40));
+        let query = ShardRequest::Inspect(Query::Sessions { after: None, limit: 1 });
+        let expected = Response::Report(Report::Sessions(Vec::new()).into());
+        assert_eq!(client.run_request(3, query), expected);
+        client.audit_state();
+    }
+}

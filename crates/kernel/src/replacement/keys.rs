@@ -1,0 +1,164 @@
+//! Carries the stale replica's idempotency keys into its replacement.
+//!
+//! A session can call components of any shard, so a forgotten key would run a call again on an intact
+//! one. Each session that can be opened again stays as an ended one, with nothing but its keys.
+//!
+//! The [tables](SESSION_TABLES) are edited in place, and editing them again changes nothing. So an
+//! interrupted replacement loses no key.
+
+use std::collections::BTreeMap;
+
+use vatwork_types::{
+    ClientId,
+    session::{CommandId, SINGLE_USE_KEY_PREFIX, is_sessionless_key},
+    state::StateReader,
+};
+
+use super::create_loss_rejection;
+use crate::{
+    audit::{read_row, visit_rows},
+    identity::{HolderId, map_outcome},
+    quota::get_excess_result_bytes,
+    storage::{Key, encode, rows::*, schema::*},
+};
+
+/// The tags of the tables that a replacement edits instead of deleting, in ascending order.
+pub const SESSION_TABLES: [u8; 11] = [
+    AlarmKey::TAG,
+    SessionKey::TAG,
+    SessionIndexKey::TAG,
+    ResultKey::TAG,
+    SessionDetailsKey::TAG,
+    ClientSessionKey::TAG,
+    SessionAliasKey::TAG,
+    EndedAliasesKey::TAG,
+    ExpiredKey::TAG,
+    MinExpiryTimeKey::TAG,
+    SessionOpenersKey::TAG,
+];
+const _: () = {
+    let mut index = 1;
+    while index < SESSION_TABLES.len() {
+        assert!(SESSION_TABLES[index - 1] < SESSION_TABLES[index]);
+        index += 1;
+    }
+};
+
+#[derive(Default)]
+pub struct RetainedKeys {
+    /// The new encoded value of each row that changes. `None` deletes it.
+    pub edits: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    pub sessions: BTreeMap<HolderId, ResultTotals>,
+    pub accounts: BTreeMap<ClientId, ClientAccount>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct ResultTotals {
+    result_count: u64,
+    excess_bytes: u64,
+}
+
+fn is_repeatable(id: &CommandId) -> bool {
+    matches!(id, CommandId::Key(key) if !key.starts_with(SINGLE_USE_KEY_PREFIX))
+}
+
+impl RetainedKeys {
+    pub fn find(stale_replica: &dyn StateReader, service_time_us: u64) -> Self {
+        let mut keys = Self::default();
+        keys.edit_results(stale_replica, service_time_us);
+        keys.edit_sessions(stale_replica);
+        keys.retain_rows(stale_replica, |SessionIndexKey(..), session| Some(session));
+        keys.retain_rows(stale_replica, |ClientSessionKey(..), session| Some(session));
+        keys.retain_rows(stale_replica, |SessionAliasKey(_), session| Some(session));
+        keys.retain_rows(stale_replica, |EndedAliasesKey(session), _| Some(session));
+        keys.retain_rows(stale_replica, |ExpiredKey(session, _), _| Some(session));
+        keys.retain_rows(stale_replica, |MinExpiryTimeKey(session), _| Some(session));
+        keys.retain_rows(stale_replica, |SessionOpenersKey(session), _| Some(session));
+        keys.retain_rows(stale_replica, |AlarmKey(_, _, session, _), alarm| match alarm {
+            Alarm::ExpireResult(id) if !is_repeatable(&id) => None,
+            _ => Some(session),
+        });
+        keys
+    }
+
+    fn edit_row<K: Key>(&mut self, key: K, row: Option<&K::Row>) {
+        self.edits.insert(key.to_bytes(), row.map(encode));
+    }
+
+    /// Deletes each row for which `get_session` does not return a retained session.
+    fn retain_rows<K: Key>(
+        &mut self,
+        reader: &dyn StateReader,
+        get_session: impl Fn(K, K::Row) -> Option<HolderId>,
+    ) {
+        visit_rows(reader, |key: K, row| {
+            if get_session(key.clone(), row).is_none_or(|id| !self.sessions.contains_key(&id)) {
+                self.edit_row(key, None);
+            }
+        });
+    }
+
+    /// An outcome that is pending, or needs references or a shared body, becomes unknown.
+    fn edit_results(&mut self, reader: &dyn StateReader, service_time_us: u64) {
+        visit_rows(reader, |ResultKey(session, id), mut result| {
+            // A sessionless key belongs to one of this shard's components, which are lost.
+            let row = read_row(reader, SessionKey(session)).filter(|row| {
+                is_repeatable(&id)
+                    && !is_sessionless_key(&row.key)
+                    && !row.key.starts_with(SINGLE_USE_KEY_PREFIX)
+            });
+            let key = ResultKey(session, id.clone());
+            let Some(row) = row else { return self.edit_row(key, None) };
+            let stored_value = encode(&result);
+            result.promise_name = None;
+            if result.iter_names().next().is_some()
+                || matches!(
+                    result.state,
+                    CommandState::Pending(_) | CommandState::SettledWithBodies(_)
+                )
+            {
+                let outcome = Err(create_loss_rejection());
+                result.state =
+                    CommandState::Settled(map_outcome(outcome, |_| unreachable!("it has no slot")));
+            }
+            let totals = self.sessions.entry(session).or_default();
+            totals.result_count += 1;
+            totals.excess_bytes += get_excess_result_bytes(&id, &result);
+            if result.alarm.is_none() {
+                // It borrows the name of the idle check, so its time must be unique.
+                let (check_time_us, name) = row.alarm;
+                let retention_us = u64::from(row.idle_timeout_s) * 1_000_000;
+                let time_us =
+                    check_time_us.max(service_time_us + retention_us) + totals.result_count;
+                result.alarm = Some((time_us, name));
+                let alarm = Alarm::ExpireResult(id);
+                self.edit_row(AlarmKey(true, time_us, session, name), Some(&alarm));
+            }
+            if encode(&result) != stored_value {
+                self.edit_row(key, Some(&result));
+            }
+        });
+    }
+
+    fn edit_sessions(&mut self, reader: &dyn StateReader) {
+        visit_rows(reader, |key: SessionKey, row| {
+            let totals = self.sessions.get(&key.0);
+            let row = totals.map(|totals| Session { result_count: totals.result_count, ..row });
+            self.edit_row(key, row.as_ref());
+        });
+        visit_rows(reader, |key: SessionDetailsKey, details| {
+            let details = self.sessions.get(&key.0).map(|totals| SessionDetails {
+                has_ended: true,
+                result_bytes: totals.excess_bytes,
+                sequence_end: 0,
+                ..details
+            });
+            if let Some(details) = &details {
+                let account = self.accounts.entry(details.client).or_default();
+                account.session_count += 1;
+                account.byte_count += details.charged_bytes;
+            }
+            self.edit_row(key, details.as_ref());
+        });
+    }
+}
