@@ -36,7 +36,9 @@ async def run_scenario() -> str:
         has_finished = await wait_until(is_finished, 60)
         if not cluster.is_running(leader):
             raise PromiseViolation(f"node={leader} exited: {cluster.get_log_path(leader).read_text()[-300:]!r}")
-        return f"the leader still runs; has_finished={has_finished}"
+        if not has_finished:
+            raise RuntimeError("missed trigger: the leader has written less than twice its disk's size")
+        return "the leader still runs"
 
 
 enter_mount_namespace()
