@@ -17,7 +17,7 @@ impl Scenario {
         });
         self.client.run_until_idle();
         match self.client.responses[&request_id][..] {
-            [Response::Accepted { promise: Some(promise) }] => Slot(promise),
+            [Response::Accepted { promise: Some(promise), .. }] => Slot(promise),
             ref responses => panic!("expected a promise, but got responses={responses:?}"),
         }
     }
