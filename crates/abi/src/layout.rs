@@ -200,6 +200,17 @@ impl Type {
         }
     }
 
+    /// This type without its own name and with every index 0, and the indexes that it holds.
+    pub fn split_parts(&self) -> (Self, Vec<TypeIndex>) {
+        let mut shell = self.clone();
+        if let Self::Named(named) = &mut shell {
+            named.name.clear();
+        }
+        let parts = shell.list_parts_mut().into_iter();
+        let parts = parts.map(|part| std::mem::replace(part, TypeIndex(0))).collect();
+        (shell, parts)
+    }
+
     pub fn list_parts(&self) -> Vec<TypeIndex> {
         self.clone().list_parts_mut().into_iter().map(|part| *part).collect()
     }
@@ -217,7 +228,7 @@ impl Layouts {
 
     /// Each collection handle that declares the type of its values, and that type. The declaration
     /// is a `Map` from the handle to the type, which is part of no value. A handle needs one if the
-    /// layout of its entry schema omits the type of a promise or a resolver.
+    /// layout of its entry schema omits the type of a promise or a resolver, or another type's defaults.
     pub fn iter_handle_values(&self) -> impl Iterator<Item = (TypeIndex, TypeIndex)> {
         self.types.iter().filter_map(|candidate| match *candidate {
             Type::Map { key, value } if matches!(self.get_type(key), Type::Collection(_)) => {
@@ -257,6 +268,22 @@ impl Layouts {
             let Type::Struct(container) = self.types.get(read_index()?)? else { return None };
             std::ptr::eq(container.fields.get(read_index()?)?, field).then_some(())?;
             words.next()
+        })
+    }
+
+    /// Declares whether each handler of the manifest runs on an object. The declaration is the `Scalar`
+    /// `receivers DIGITS`, which is part of no value. A module that has it also gets the name of a
+    /// migrating object, and fails the migration of an entry whose type it cannot determine.
+    pub fn add_receivers(&mut self, has_receivers: impl Iterator<Item = bool>) {
+        let digits = has_receivers.map(|has_receiver| if has_receiver { '1' } else { '0' });
+        self.add_type(Type::Scalar("receivers ".chars().chain(digits).collect()));
+    }
+
+    /// The `DIGITS` of [`Self::add_receivers`]. The SDK of release 0.2 declares none.
+    pub fn find_receivers(&self) -> Option<&str> {
+        self.types.iter().rev().find_map(|candidate| match candidate {
+            Type::Scalar(text) => text.strip_prefix("receivers "),
+            _ => None,
         })
     }
 

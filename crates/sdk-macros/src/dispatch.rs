@@ -110,16 +110,14 @@ pub fn generate_restore_entry(object_type: &Ident, hook: &Function) -> Option<To
 /// The method of `<Type>Handlers` that takes the handler's context.
 pub fn generate_handler_builder(kind_name: &str, handler: &Function) -> TokenStream {
     let (name, input_type) = (get_handler_name(kind_name, handler), &handler.input_type);
-    let object = match handler.access {
-        Some(_) => {
-            quote!(self.0.or_else(|| Some(::vatwork_sdk::private::find_running_object(#kind_name))))
+    let object =
+        quote!(self.0.or_else(|| Some(::vatwork_sdk::private::find_running_object(#kind_name))));
+    handler.generate_builder(quote!(::vatwork_sdk::Handler<#input_type>), |context| {
+        match handler.access {
+            Some(_) => quote!(::vatwork_sdk::Handler::new(#name, #object, &#context)),
+            None => quote!(::vatwork_sdk::Handler::without_receiver(#name, #kind_name, self.0, &#context)),
         }
-        None => quote!(None),
-    };
-    handler.generate_builder(
-        quote!(::vatwork_sdk::Handler<#input_type>),
-        |context| quote!(::vatwork_sdk::Handler::new(#name, #object, &#context)),
-    )
+    })
 }
 
 /// Converts a handler's previous context through the author's conversion to a tuple.

@@ -18,6 +18,7 @@ pub(crate) struct Environment {
 
 thread_local! {
     static ENVIRONMENT: Cell<Option<Environment>> = const { Cell::new(None) };
+    static READ_COUNT: Cell<u32> = const { Cell::new(0) };
 }
 
 impl Environment {
@@ -26,7 +27,13 @@ impl Environment {
     }
 }
 
+/// How often this delivery has read its environment, modulo 2^32.
+pub(crate) fn get_environment_read_count() -> u32 {
+    READ_COUNT.get()
+}
+
 pub(crate) fn get_environment() -> Environment {
+    READ_COUNT.set(READ_COUNT.get().wrapping_add(1));
     ENVIRONMENT.get().unwrap_or_else(request_sampled_environment)
 }
 

@@ -12,9 +12,10 @@ use vatwork_abi::{
 use crate::{
     AnyRef, Data, Outcome, Promise, Reason, Reference, Rejection,
     data::implement_named_data,
-    environment::get_environment,
+    environment::{Environment, get_environment},
     layout::{Layout, LayoutCollector, Shape},
     name::Name,
+    object::find_borrowed_object,
     record::encode_record,
     runtime::host::{invoke_syscall, request_flag, request_name},
 };
@@ -32,8 +33,33 @@ impl<Input> Handler<Input> {
     pub fn new(name: &'static str, object: Option<AnyRef>, context: &impl Data) -> Self {
         // The root is implicit, which saves a reference count update for each watcher.
         let object = object.map(AnyRef::get_local_name);
-        let retained = object.filter(|&object| object != get_environment().root).map(Slot);
-        Self { name, context: encode_record(retained.as_slice(), context), input_type: PhantomData }
+        Self::with_retained(
+            name,
+            object.filter(|&object| object != get_environment().root),
+            context,
+        )
+    }
+
+    /// Such a handler must not keep its object alive. If that is another one of the root's kind, the
+    /// context names the root instead, so that a version that adds a receiver does not run on the root.
+    #[doc(hidden)]
+    pub fn without_receiver(
+        name: &'static str,
+        kind: &str,
+        object: Option<AnyRef>,
+        context: &impl Data,
+    ) -> Self {
+        let object = object.map(AnyRef::get_local_name).or_else(|| find_borrowed_object(kind));
+        let marker = object.and_then(|object| {
+            let Environment { root, root_kind, .. } = get_environment();
+            (kind == root_kind && object != root).then_some(root)
+        });
+        Self::with_retained(name, marker, context)
+    }
+
+    fn with_retained(name: &'static str, object: Option<LocalName>, context: &impl Data) -> Self {
+        let context = encode_record(object.map(Slot).as_slice(), context);
+        Self { name, context, input_type: PhantomData }
     }
 
     pub(crate) fn watch_promises(self, promises: Vec<LocalName>) {

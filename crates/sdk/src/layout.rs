@@ -150,7 +150,8 @@ pub struct LayoutCollector {
     named_types: Vec<(TypeId, TypeIndex)>,
     /// Each collection's handle, with its value type.
     handles: Vec<(TypeIndex, DescribeLayout)>,
-    /// Whether the layout of an entry schema omits the type of a promise or a resolver.
+    /// Whether the layout of an entry schema omits the type of a promise or a resolver, or the defaults
+    /// of another type that shares its name.
     has_incomplete_entry: bool,
     default_sources: DefaultSources,
 }
@@ -257,8 +258,11 @@ impl LayoutCollector {
         let (first, mut differing) = (types[0](self), Vec::new());
         for describe in &types[1..] {
             let other = describe(self);
-            let is_equal = self.compare_types(first, other, &mut Vec::new(), &mut differing);
+            let mut pairs = Vec::new();
+            let is_equal = self.compare_types(first, other, &mut pairs, &mut differing);
             assert!(is_equal, "collections store two different types under one name");
+            self.has_incomplete_entry |= (self.default_sources.iter())
+                .any(|(container, ..)| pairs.iter().any(|(_, other)| other == container));
         }
         if differing.is_empty() {
             return first;
@@ -281,16 +285,7 @@ impl LayoutCollector {
         }
         assumed_equal.push((first, other));
         let [(first_shell, first_parts), (other_shell, other_parts)] =
-            [first, other].map(|index| {
-                let mut shell = self.layouts.get_type(index).clone();
-                if let Type::Named(named) = &mut shell {
-                    named.name.clear();
-                }
-                let parts = shell.list_parts_mut().into_iter();
-                let parts: Vec<_> =
-                    parts.map(|part| std::mem::replace(part, TypeIndex(0))).collect();
-                (shell, parts)
-            });
+            [first, other].map(|index| self.layouts.get_type(index).split_parts());
         let mut pairs = first_parts.into_iter().zip(other_parts);
         let are_parts_equal = first_shell == other_shell
             && pairs

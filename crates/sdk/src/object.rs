@@ -120,7 +120,7 @@ thread_local! {
 }
 
 #[track_caller]
-fn begin_borrow(object: LocalName, kind: &'static str, access: Access) {
+pub(crate) fn begin_borrow(object: LocalName, kind: &'static str, access: Access) {
     let is_conflict = |borrow: &Borrow| {
         borrow.object == object && (borrow.access, access) != (Access::Shared, Access::Shared)
     };
@@ -133,11 +133,13 @@ fn end_borrow() {
     BORROWS.with_borrow_mut(Vec::pop);
 }
 
+pub(crate) fn find_borrowed_object(kind: &str) -> Option<LocalName> {
+    BORROWS.with_borrow(|borrows| Some(borrows.iter().rfind(|borrow| borrow.kind == kind)?.object))
+}
+
 #[track_caller]
 pub fn find_running_object(kind: &str) -> AnyRef {
-    let environment = get_environment();
-    let running = BORROWS
-        .with_borrow(|borrows| Some(borrows.iter().rfind(|borrow| borrow.kind == kind)?.object));
+    let (environment, running) = (get_environment(), find_borrowed_object(kind));
     match running.or((kind == environment.root_kind).then_some(environment.root)) {
         Some(object) => AnyRef::from_name(object),
         None => panic!("no object of kind {kind} is running"),

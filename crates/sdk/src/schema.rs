@@ -1,10 +1,12 @@
 //! Describes Rust types by text for the manifest, and finds the types that collections store.
 
-use std::any::type_name;
+use std::any::TypeId;
 
 use vatwork_abi::{FieldSpec, Record, Schema, Value};
 
-use crate::{Data, layout::DescribeLayout, record::Stored};
+use crate::{
+    Data, Result, layout::DescribeLayout, record::Stored, runtime::host::get_syscall_count,
+};
 
 pub(crate) type DescribeFields = fn(&mut SchemaCollector) -> Vec<FieldSpec>;
 
@@ -43,7 +45,7 @@ pub struct SchemaCollector {
     is_nominal: bool,
     /// The `#[data]` types being described, outermost first.
     enclosing_types: Vec<&'static str>,
-    visited_entry_types: Vec<&'static str>,
+    visited_entry_types: Vec<TypeId>,
     /// Each entry schema, and the types that have its name.
     entries: Vec<(Schema, Vec<RecordType>)>,
 }
@@ -102,8 +104,8 @@ impl SchemaCollector {
     /// Records that a collection stores `T`, and returns the entry schema's name.
     pub(crate) fn register_entry<T: Data>(&mut self) -> String {
         let name = Self::get_entry_name::<T>();
-        if !self.is_nominal && !self.visited_entry_types.contains(&type_name::<T>()) {
-            self.visited_entry_types.push(type_name::<T>());
+        if !self.is_nominal && !self.visited_entry_types.contains(&TypeId::of::<T>()) {
+            self.visited_entry_types.push(TypeId::of::<T>());
             self.add_entry(&name, RecordType::of::<T>());
         }
         name
@@ -136,7 +138,21 @@ impl SchemaCollector {
         self.entries.iter().map(|(schema, _)| schema.clone()).collect()
     }
 
-    pub(crate) fn find_entry_type(&self, name: &str) -> Option<RecordType> {
-        self.entries.iter().find(|(schema, _)| schema.name == name).map(|entry| entry.1[0])
+    /// The event does not tell which of the types that share `name` is that of `record`, so all
+    /// must yield one value and have no effect. `None` if no entry schema has `name`.
+    pub(crate) fn migrate_entry(&self, name: &str, record: &Record) -> Option<Result<Value>> {
+        let (_, types) = self.entries.iter().find(|(schema, _)| schema.name == name)?;
+        let old_syscall_count = get_syscall_count();
+        let value = (types[0].migrate)(record);
+        let is_unambiguous = types[1..].iter().all(|other| {
+            (other.migrate)(record) == value && get_syscall_count() == old_syscall_count
+        });
+        Some(is_unambiguous.then_some(value).ok_or_else(|| {
+            format!(
+                "collections store several types named {name}, whose steps or defaults differ or \
+                 make syscalls: let the component get and insert each of their entries instead"
+            )
+            .into()
+        }))
     }
 }

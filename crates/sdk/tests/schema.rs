@@ -70,6 +70,21 @@ fn two_stored_types_cannot_share_a_name() {
     describe_type::<(Queue<Entry>, Queue<OtherEntry>)>();
 }
 
+/// Two versions of one crate also have types with equal paths.
+#[test]
+#[should_panic(expected = "two different types named Entry")]
+fn stored_types_with_equal_paths_are_distinct() {
+    let mut collector = SchemaCollector::default();
+    {
+        #[data]
+        struct Entry(u8);
+        Queue::<Entry>::describe_type(&mut collector);
+    }
+    #[data]
+    struct Entry(String);
+    Queue::<Entry>::describe_type(&mut collector);
+}
+
 #[test]
 fn compatible_versions_extend_the_readable_range() {
     #[data(version = 4, compatible_since = 2, previous = u8)]

@@ -171,7 +171,7 @@ impl Kernel {
         self.start_execution(module, transaction, input, lane, purpose);
     }
 
-    fn start_execution(
+    pub(crate) fn start_execution(
         &mut self,
         module: &Rc<dyn GuestModule>,
         transaction: Transaction,

@@ -200,11 +200,23 @@ impl ModuleDescription {
         version: u32,
         budget: &Budget,
     ) -> Result<Option<Reader>, TooComplex> {
-        let Some((schema, layout)) = self.find_record(owner) else { return Ok(None) };
+        let Some((_, layout)) = self.find_record(owner) else { return Ok(None) };
+        self.find_reader_of_type(owner, layout.value, version, budget)
+    }
+
+    /// Like [`Self::find_reader`], for one of the types that share the schema `owner`.
+    pub fn find_reader_of_type(
+        &self,
+        owner: &SchemaOwner,
+        value_type: TypeIndex,
+        version: u32,
+        budget: &Budget,
+    ) -> Result<Option<Reader>, TooComplex> {
+        let Some(schema) = self.find_schema(owner) else { return Ok(None) };
         if !(schema.oldest_version..=schema.version).contains(&version) {
             return Ok(None);
         }
-        let (mut candidate, mut kind) = (Some(layout.value), ReaderKind::Current);
+        let (mut candidate, mut kind) = (Some(value_type), ReaderKind::Current);
         if !self.has_declared_layouts() && version < schema.version {
             kind = ReaderKind::Undeclared;
         }

@@ -9,6 +9,7 @@
 //! | [`stamps`] | Which modules' layouts each stored record has. |
 //! | [`records`] | Whether a module reads every live record. |
 //! | `readers` | Whether it reads them as the running module does. |
+//! | [`shared_entries`] | The types that share an entry schema, and may read its records differently. |
 //! | `kept_fields` | The layout of a record that a module rewrites with fields that it does not declare. |
 //! | `hidden_promises` | The check of stored promises whose types a module does not declare. |
 //! | [`hidden_types`], `stored_keys` | The checks of the types that a module without layouts hides. |
@@ -29,6 +30,7 @@ mod paths;
 mod readers;
 pub mod records;
 pub mod sample;
+pub mod shared_entries;
 pub mod stamps;
 mod stored_keys;
 #[cfg(test)]

@@ -4,6 +4,8 @@
 //! decode it does not make their values equal: an alias, a default or a dropped field lies between
 //! the record and each of them. This file traverses the three layouts together.
 
+use std::collections::BTreeSet;
+
 use rustc_hash::FxHashSet;
 use vatwork_abi::{
     SchemaOwner,
@@ -17,6 +19,7 @@ use super::{
     description::{ModuleDescription, ReaderKind},
     members::MemberIndex,
     records::RecordCheck,
+    shared_entries::list_other_entry_types,
 };
 
 type Result<T = ()> = std::result::Result<T, TooComplex>;
@@ -62,16 +65,73 @@ pub fn list_changed_readings(
     writer: &ModuleDescription,
     check: &RecordCheck,
 ) -> Result<Vec<String>> {
+    let RecordCheck { running, new, budget, .. } = *check;
+    // An inferred layout shows no aliases, so it does not tell what its module reads.
+    if writer.hash == running.hash || !running.has_declared_layouts() {
+        return Ok(Vec::new());
+    }
+    let list_value_types = |module: &ModuleDescription| -> Result<Vec<TypeIndex>> {
+        let mut types = Vec::from_iter(module.find_record(owner).map(|(_, layout)| layout.value));
+        if let SchemaOwner::Entry(name) = owner
+            && module.has_declared_layouts()
+            && running.hash != new.hash
+        {
+            types.extend(list_other_entry_types(
+                &module.manifest,
+                module.get_layouts(),
+                name,
+                budget,
+            )?);
+        }
+        Ok(types)
+    };
+    let value_types = [list_value_types(running)?, list_value_types(new)?];
+    // For each type of either module, what differs from its closest counterpart in the other.
+    let mut least_causes =
+        value_types.each_ref().map(|types| vec![None::<Vec<String>>; types.len()]);
+    let mut has_differing_pair = false;
+    for (running_index, running_type) in value_types[0].iter().enumerate() {
+        for (new_index, new_type) in value_types[1].iter().enumerate() {
+            let causes = compare_readers(owner, writer, [*running_type, *new_type], check)?;
+            has_differing_pair |= !causes.is_empty();
+            for (side, index) in [running_index, new_index].into_iter().enumerate() {
+                let least = &mut least_causes[side][index];
+                if least.as_ref().is_none_or(|least| causes.len() < least.len()) {
+                    *least = Some(causes.clone());
+                }
+            }
+        }
+    }
+    let causes = BTreeSet::from_iter(least_causes.into_iter().flatten().flatten().flatten());
+    if causes.is_empty()
+        && has_differing_pair
+        && (check.can_migrate || !check.allows_broken_callers)
+    {
+        return Ok(vec![format!(
+            "they lack a field whose default differs between the value types that share this name, \
+             and it is unknown whether each collection keeps its type: {}",
+            if check.can_migrate { MIGRATE_HINT } else { UNKNOWN_DEFAULT_HINT }
+        )]);
+    }
+    Ok(causes.into_iter().collect())
+}
+
+/// `running_type` and `new_type` are those as which the two modules read the records.
+fn compare_readers(
+    owner: &SchemaOwner,
+    writer: &ModuleDescription,
+    [running_type, new_type]: [TypeIndex; 2],
+    check: &RecordCheck,
+) -> Result<Vec<String>> {
     let RecordCheck { running, new, can_migrate, budget, .. } = *check;
     let (modules, are_defaults_confirmed) = ([writer, running, new], check.allows_broken_callers);
-    // An inferred layout shows no aliases, so it does not tell what its module reads.
-    let is_comparable = writer.hash != running.hash && running.has_declared_layouts();
-    let Some(schema) = writer.find_schema(owner).filter(|_| is_comparable) else {
-        return Ok(Vec::new());
-    };
-    let find_reader =
-        |module: &ModuleDescription| module.find_reader(owner, schema.version, budget);
-    let readers = match (find_reader(writer)?, find_reader(running)?, find_reader(new)?) {
+    let Some(schema) = writer.find_schema(owner) else { return Ok(Vec::new()) };
+    budget.add_steps(1)?;
+    let readers = match (
+        writer.find_reader(owner, schema.version, budget)?,
+        running.find_reader_of_type(owner, running_type, schema.version, budget)?,
+        new.find_reader_of_type(owner, new_type, schema.version, budget)?,
+    ) {
         (Some(written), Some(running), Some(new)) if new.kind != ReaderKind::Undeclared => {
             [written, running, new]
         }

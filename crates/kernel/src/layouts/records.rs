@@ -1,5 +1,6 @@
 //! Checks a new module against the layouts of a component's live records, and derives their stamps.
 
+mod receivers;
 mod rollbacks;
 
 use std::{
@@ -319,10 +320,8 @@ impl RecordCheck<'_> {
                 ));
             }
             let misplaceable = self.list_misplaceable_fields(owner, writer, &differences)?;
-            let needs_records = !misplaceable.is_empty()
-                || (differences.iter()).any(|difference| {
-                    matches!(difference.effect, Effect::Breaks(Cause::Member(_)))
-                });
+            let unproven = self.list_unproven_members(owner, writer, &differences)?;
+            let needs_records = !misplaceable.is_empty() || !unproven.is_empty();
             let collect_used_members = |skips_root| match writer.find_record(owner) {
                 Some((_, layout)) if needs_records && writer.has_declared_layouts() => {
                     let records = ((schema, stamp.number), count);
@@ -350,7 +349,8 @@ impl RecordCheck<'_> {
             for difference in &differences {
                 let cause = describe_record_difference(difference);
                 match difference.effect {
-                    Effect::Breaks(Cause::Member(member)) if !is_used(member, &used_members) => {}
+                    Effect::Breaks(Cause::Member(member))
+                        if !unproven.contains(&member) || !is_used(member, &used_members) => {}
                     Effect::PreservedField(field, holder) if misplaceable.contains(&field) => {
                         let skips_root =
                             is_root_kind && self.is_only_outermost(owner, self.new, holder)?;
@@ -383,11 +383,13 @@ impl RecordCheck<'_> {
                 updated.modules.extend(difference.entry_schema.as_ref().map(|_| self.new.hash));
             }
             causes.extend(find_hidden_promise_change(owner, writer, self.new, self.budget)?);
+            causes.extend(self.find_added_receiver(owner, writer)?);
             causes.extend(list_changed_readings(owner, writer, self)?);
             causes.extend(self.find_replaced_field(owner, writer, &differences)?);
             causes.extend(self.find_ambiguous_encoding(owner, writer, &differences)?);
             let is_superseded = self.is_equivalent(owner, writer, &differences)
-                && (self.new.has_declared_layouts() || !writer.has_declared_layouts());
+                && (self.new.has_declared_layouts() || !writer.has_declared_layouts())
+                && !self.removes_receiver(owner, writer)?;
             updated.modules.push(if is_superseded { self.new.hash } else { *hash });
             all_differences.push((&**writer, differences));
         }

@@ -4,10 +4,12 @@
 use std::rc::Rc;
 
 use vatwork_abi::{
-    self as abi, Incarnation, NameKind, Reason, Record, Rejection, services::ServiceError,
+    self as abi, Incarnation, Manifest, NameKind, Reason, Record, Rejection, SchemaOwner,
+    layout::Layouts, services::ServiceError,
 };
 use vatwork_types::engine::GuestModule;
 
+use super::upgrade_check::STEP_COST_NS;
 use crate::{
     Kernel,
     delivery::{
@@ -16,9 +18,10 @@ use crate::{
         routing::{create_failure, create_plain_value},
     },
     identity::{HolderId, Identity, Resolver},
-    names::DURABLE,
+    layouts::{Budget, shared_entries::list_other_entry_types},
+    names::{DURABLE, get_root_name, is_root},
     storage::{
-        Key, KeyRange, Store,
+        Key, KeyRange, Store, encode_into,
         rows::{Event, Lane, Migration, Referent, SchemaIndex},
         schema::{ElementKey, EntryKey, WatcherKey},
     },
@@ -84,7 +87,7 @@ fn search_page<K: Key>(
         (!is_current).then(|| {
             range.start = key.to_bytes();
             let record = version.restore_schema_version(Some(schema), store.inline_record(record));
-            (MigrationTarget { location, schema, current_version }, record)
+            (MigrationTarget { location, schema, current_version, root_slot_count: None }, record)
         })
     })
 }
@@ -130,11 +133,54 @@ impl Kernel {
         }
         *self.get_migration_mut(component) = migration;
         if let Some((target, record)) = found {
-            let event =
-                abi::Event::Migration { owner: version.schemas[target.schema.0].clone(), record };
-            let purpose = Purpose::Migration(Box::new(target));
-            self.start_delivery(module, transaction, event, Lane::Migrations, purpose);
+            self.deliver_migration(module, transaction, target, record);
         }
+    }
+
+    fn deliver_migration(
+        &mut self,
+        module: &Rc<dyn GuestModule>,
+        transaction: Transaction,
+        mut target: MigrationTarget,
+        record: Record,
+    ) {
+        let (component, manifest) = (transaction.get_holder(), module.get_manifest());
+        let owner = transaction.get_version().schemas[target.schema.0].clone();
+        let is_current_sdk = manifest.layouts.as_ref().and_then(Layouts::find_receivers).is_some();
+        let mut migrating_object = None;
+        match (&owner, &target.location) {
+            (_, RecordLocation::Object(name)) if is_current_sdk => migrating_object = Some(*name),
+            (SchemaOwner::Kind(kind), RecordLocation::Object(name))
+                if *kind == manifest.root_kind && !is_root(*name) =>
+            {
+                let root = get_root_name(component);
+                let slots = record.value.slots.iter();
+                target.root_slot_count = Some(slots.filter(|slot| **slot == root).count());
+            }
+            (SchemaOwner::Entry(name), _)
+                if !is_current_sdk && self.is_entry_type_ambiguous(manifest, name) =>
+            {
+                let message = format!(
+                    "collections may store several types named {name}, and a module of the 0.2 SDK \
+                     migrates every entry as the first: rebuild it with the current SDK, or let it \
+                     get and insert each of their entries"
+                );
+                return self
+                    .finish_migration_step(component, Err(Reason::Trapped { message }.into()));
+            }
+            _ => {}
+        }
+        let mut input = transaction.encode_delivery(&abi::Event::Migration { owner, record });
+        migrating_object.iter().for_each(|name| encode_into(name, &mut input));
+        let purpose = Purpose::Migration(Box::new(target));
+        self.start_execution(module, transaction, input, Lane::Migrations, purpose);
+    }
+
+    fn is_entry_type_ambiguous(&mut self, manifest: &Manifest, name: &str) -> bool {
+        let (Some(layouts), budget) = (&manifest.layouts, Budget::default()) else { return false };
+        let others = list_other_entry_types(manifest, layouts, name, &budget);
+        self.store.add_cost(budget.get_step_count() as u64 * STEP_COST_NS);
+        others != Ok(Vec::new())
     }
 
     pub(crate) fn finish_migration_step(

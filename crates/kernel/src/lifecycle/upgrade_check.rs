@@ -39,7 +39,7 @@ use crate::{
     transaction::{Version, check_limit},
 };
 
-const STEP_COST_NS: u64 = 50;
+pub(super) const STEP_COST_NS: u64 = 50;
 /// A guest that runs for a check is charged `SLICE_STEP_COUNT` steps for each `SLICE_FUEL` begun.
 const SLICE_FUEL: u64 = 25_000;
 const SLICE_STEP_COUNT: usize = 250;

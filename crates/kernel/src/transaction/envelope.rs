@@ -6,7 +6,7 @@ use vatwork_abi::{
 };
 
 use super::{
-    Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name,
+    Changes, Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name,
     preservation::ElementAccess,
 };
 use crate::{
@@ -30,6 +30,9 @@ pub struct MigrationTarget {
     pub location: RecordLocation,
     pub schema: SchemaIndex,
     pub current_version: u32,
+    /// Present if the module takes the root for the migrating object, which is another of that kind:
+    /// the number of the record's slots that hold the root.
+    pub root_slot_count: Option<usize>,
 }
 
 pub enum RecordLocation {
@@ -196,6 +199,14 @@ impl Scope<'_> {
         value: Value,
     ) -> Result<(), Trap> {
         let mut record = Record { schema_version: target.current_version, value };
+        if target.root_slot_count.is_some_and(|count| self.may_use_root(&record, count)) {
+            return Err(
+                "a module of an earlier SDK binds get_ref() and handlers() to the root while \
+                another object of its kind migrates, and this step sends, watches or stores a \
+                reference: rebuild the module with the current SDK, or let it read each object"
+                    .to_owned(),
+            );
+        }
         let changes = &self.transaction.changes;
         match &target.location {
             RecordLocation::Object(name) if changes.objects.contains_key(name) => Ok(()),
@@ -217,6 +228,17 @@ impl Scope<'_> {
                 Ok(())
             }
         }
+    }
+
+    /// Whether the migration that yields `record` may have used the root's name.
+    fn may_use_root(&self, record: &Record, old_slot_count: usize) -> bool {
+        let Changes { objects, elements, effects, .. } = &*self.transaction.changes;
+        let objects = objects.values().map(|object| &object.value.record);
+        let staged = objects.chain(elements.values().flat_map(|elements| elements.values()));
+        let slots = staged.flatten().chain([record]).flat_map(|record| &record.value.slots);
+        let root = get_root_name(self.holder);
+        slots.filter(|slot| **slot == root).count() > old_slot_count
+            || effects.iter().any(|effect| !matches!(effect, Effect::Log(..)))
     }
 
     fn export_abort(&mut self, failure: Failure) -> Result<Rejection<Identity>, Trap> {

@@ -12,6 +12,7 @@ pub use crate::schema::RecordType;
 use crate::{
     HandlerInput, Result, SchemaCollector,
     layout::{DefaultSources, DescribeLayout, LayoutCollector},
+    object::{Access, begin_borrow},
     retry::RETRY_HANDLER,
     schema::DescribeFields,
 };
@@ -181,7 +182,8 @@ impl Component {
             let value = collector.describe_shared_entry(&types);
             records.push(RecordLayout { value, input: None });
         }
-        let (layouts, sources) = collector.into_parts();
+        let (mut layouts, sources) = collector.into_parts();
+        layouts.add_receivers(self.iter_handlers().map(|handler| handler.has_receiver));
         (Layouts { records, methods, ..layouts }, sources)
     }
 
@@ -216,14 +218,28 @@ impl Component {
         self.iter_handlers().find(|handler| handler.name == name)
     }
 
-    pub(super) fn find_record_type(&self, owner: &SchemaOwner) -> Option<RecordType> {
+    /// `object` is the one whose state `record` is. `None` if the manifest lacks `owner`.
+    pub(super) fn migrate_record(
+        &self,
+        owner: &SchemaOwner,
+        object: Option<LocalName>,
+        record: &Record,
+    ) -> Option<Result<Value>> {
         match owner {
-            SchemaOwner::Kind(name) => self.find_kind(name).map(|kind| kind.state),
-            SchemaOwner::Handler(name) => self.find_handler(name).map(|handler| handler.context),
+            SchemaOwner::Kind(name) => {
+                let kind = self.find_kind(name)?;
+                object
+                    .into_iter()
+                    .for_each(|object| begin_borrow(object, kind.name, Access::Shared));
+                Some(Ok((kind.state.migrate)(record)))
+            }
+            SchemaOwner::Handler(name) => {
+                Some(Ok((self.find_handler(name)?.context.migrate)(record)))
+            }
             SchemaOwner::Entry(name) => {
                 let mut collector = SchemaCollector::default();
                 self.build_manifest(&mut collector);
-                collector.find_entry_type(name)
+                collector.migrate_entry(name, record)
             }
         }
     }

@@ -22,13 +22,20 @@ use crate::{
 impl Component {
     pub fn run_delivery(&self, input_length: usize) {
         host::install_panic_hook();
-        let Delivery { incarnation, unix_time_us, root, event } = host::read_input(input_length);
+        let (Delivery { incarnation, unix_time_us, root, event }, migrating_object) =
+            host::read_delivery(input_length);
         Environment { incarnation, unix_time_us, root, root_kind: self.kinds[0].name }.install();
-        let result = self.dispatch_event(event).expect("the event's target is not in the manifest");
+        let result = self
+            .dispatch_event(event, migrating_object)
+            .expect("the event's target is not in the manifest");
         host::write_output(&result.map_or_else(|rollback| rollback, Completion::Return));
     }
 
-    fn dispatch_event(&self, event: Event) -> Option<DeliveryResult<Value>> {
+    fn dispatch_event(
+        &self,
+        event: Event,
+        migrating_object: Option<LocalName>,
+    ) -> Option<DeliveryResult<Value>> {
         Some(match event {
             Event::Start { arguments } => (self.start)(&arguments).map(|()| Value::null()),
             Event::Message { object, kind, record, method, arguments } => {
@@ -39,7 +46,7 @@ impl Component {
                 result.map(|()| Value::null()).map_err(Completion::from)
             }
             Event::Migration { owner, record } => {
-                Ok((self.find_record_type(&owner)?.migrate)(&record))
+                self.migrate_record(&owner, migrating_object, &record)?.map_err(Completion::from)
             }
         })
     }
@@ -79,13 +86,18 @@ pub fn run_method<T: Object, R: MethodResult>(
     Ok(access_record(object, record, access, method).into_value()?)
 }
 
-/// Runs a handler that has a receiver. `object` is `None` for the root.
+/// Runs a handler that has a receiver. `object` is `None` for the root, and the root itself for an
+/// [unknown object](crate::Handler::without_receiver).
 pub fn run_handler<T: Object>(
     object: Option<LocalName>,
     access: Access,
     handler: impl FnOnce(&mut T) -> Result<()>,
 ) -> Result<()> {
-    let object = object.unwrap_or(get_environment().root);
+    let root = get_environment().root;
+    if object == Some(root) {
+        return Err("the handler had no receiver when another object than the root built it".into());
+    }
+    let object = object.unwrap_or(root);
     access_object(object, access, handler)
         .unwrap_or_else(|| Err("the handler's object is revoked or abandoned".into()))
 }

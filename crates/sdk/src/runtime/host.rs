@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use serde::{Serialize, de::DeserializeOwned};
 use vatwork_abi::{
-    LocalName, Record, Syscall, SyscallResult, append_envelope, layout::DefaultRequest,
+    Delivery, LocalName, Record, Syscall, SyscallResult, append_envelope, layout::DefaultRequest,
 };
 
 #[cfg(target_arch = "wasm32")]
@@ -63,8 +63,13 @@ pub(super) fn install_panic_hook() {
     }));
 }
 
-pub(super) fn read_input<T: DeserializeOwned>(length: usize) -> T {
+fn read_input<T: DeserializeOwned>(length: usize) -> T {
     super::input::decode_input(&imports::copy_input(length))
+}
+
+/// Also returns the object whose record migrates, if any.
+pub(super) fn read_delivery(length: usize) -> (Delivery, Option<LocalName>) {
+    super::input::decode_extended_input(&imports::copy_input(length))
 }
 
 pub(super) fn write_output(output: &impl Serialize) {

@@ -15,6 +15,15 @@ pub(super) fn decode_input<T: DeserializeOwned>(input: &[u8]) -> T {
     value
 }
 
+/// Decodes a `T`, and a `U` if any input follows it.
+pub(super) fn decode_extended_input<T: DeserializeOwned, U: DeserializeOwned>(
+    input: &[u8],
+) -> (T, Option<U>) {
+    let mut decoder = Decoder { input, offset: 0 };
+    let Ok(value) = T::deserialize(&mut decoder);
+    (value, (decoder.offset < input.len()).then(|| decode_input(&input[decoder.offset..])))
+}
+
 struct Decoder<'de> {
     input: &'de [u8],
     offset: usize,

@@ -6,7 +6,7 @@ use vatwork_abi::{ModuleHash, SchemaOwner, layout::TypeIndex};
 
 use super::{RecordCheck, RecordVerdict, Result, compare_records};
 use crate::layouts::{
-    comparison::{Difference, Effect, MemberId, UNKNOWN_FIELDS_HINT},
+    comparison::{Cause, Difference, Effect, MemberId, UNKNOWN_FIELDS_HINT},
     description::ModuleDescription,
     kept_fields::{KeptFields, get_field},
     paths::can_hold_reference_encoding,
@@ -76,7 +76,7 @@ impl RecordCheck<'_> {
         )
     }
 
-    fn count_live_records(&self, owner: &SchemaOwner) -> u64 {
+    pub(super) fn count_live_records(&self, owner: &SchemaOwner) -> u64 {
         let counts = self.counts.iter().filter(|((schema, _), _)| self.schemas[schema.0] == *owner);
         counts.map(|(_, count)| count).sum()
     }
@@ -148,6 +148,29 @@ impl RecordCheck<'_> {
             }
         }
         has_kept_fields
+    }
+
+    /// The members that no record may use, except those of which the running module's check has
+    /// proved that. That module cannot write them, so the proof holds however many records there are.
+    pub(super) fn list_unproven_members(
+        &self,
+        owner: &SchemaOwner,
+        writer: &ModuleDescription,
+        differences: &[Difference],
+    ) -> Result<BTreeSet<MemberId>> {
+        fn collect_breaks(differences: &[Difference]) -> BTreeSet<(MemberId, &String)> {
+            let breaks = differences.iter().filter_map(|difference| match difference.effect {
+                Effect::Breaks(Cause::Member(member)) => Some((member, &difference.text)),
+                _ => None,
+            });
+            breaks.collect()
+        }
+        let breaks = collect_breaks(differences);
+        let earlier = match !breaks.is_empty() && self.running.has_declared_layouts() {
+            true => compare_records(owner, writer, self.running, self.budget)?.unwrap_or_default(),
+            false => Vec::new(),
+        };
+        Ok(breaks.difference(&collect_breaks(&earlier)).map(|(member, _)| *member).collect())
     }
 
     /// The fields that the kernel would begin to keep at a location whose value can change identity.

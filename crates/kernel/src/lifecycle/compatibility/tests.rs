@@ -1,6 +1,7 @@
 #![allow(dead_code)]
 
 mod idle_records;
+mod shared_entries;
 
 use std::rc::Rc;
 
@@ -31,6 +32,7 @@ struct Component {
     counts: RecordCounts,
     sample: RecordSample,
     allows_broken_callers: bool,
+    can_migrate: bool,
 }
 
 impl Component {
@@ -46,6 +48,7 @@ impl Component {
             counts,
             sample,
             allows_broken_callers,
+            can_migrate: true,
         }
     }
 
@@ -86,7 +89,7 @@ impl Component {
             counts: &self.counts,
             get_sample: &|| &self.sample,
             allows_broken_callers: self.allows_broken_callers,
-            can_migrate: true,
+            can_migrate: self.can_migrate,
             budget: &Budget::default(),
         })
         .unwrap();
@@ -437,6 +440,22 @@ fn root_blocks_a_rollback_only_by_the_members_that_it_uses() {
             None => drop(component.upgrade(declare_state::<(Old, Vec<Plain>)>())),
         }
     }
+}
+
+#[test]
+fn member_that_a_rollback_proved_unused_needs_no_sample() {
+    #[data]
+    enum Closed {
+        Closed,
+    }
+    let mut component = Component::new(declare_state::<New>());
+    let value = encode_value(&([(); 0], New::Open)).unwrap();
+    let schema_version = component.add_record(&get_root_owner());
+    component.sample.add_record(SchemaIndex(0), Record { schema_version, value });
+    component.upgrade(declare_state::<Old>());
+    component.sample = RecordSample::default();
+    component.upgrade(Manifest { version: "fixed".into(), ..declare_state::<Old>() });
+    component.assert_refused(declare_state::<Closed>(), r#""Open" is removed"#);
 }
 
 #[test]

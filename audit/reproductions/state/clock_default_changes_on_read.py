@@ -1,0 +1,30 @@
+"""A stored value must not change between two reads without a write.
+
+The trigger is an added field whose default reads the delivery's time. The control runs `migrate` before the reads.
+With `--sdk-0.2` the modules are from that SDK, and the upgrade may be refused.
+"""
+
+import time
+
+from harness import IS_CONTROL, USES_SDK_0_2, Cluster, build_with_selected_sdk, run_reproduction
+
+
+def find_violations():
+    v1, v2 = (build_with_selected_sdk("clock_default_changes_on_read.rs", version) for version in ["v1", "v2"])
+    with Cluster() as cluster:
+        cluster.deploy("escrow", v1)
+        cluster.call("escrow", "lock", id=1, amount=700)
+        if not cluster.try_upgrade("escrow", v2):
+            assert USES_SDK_0_2, "a safe upgrade is refused"
+            return []
+        if IS_CONTROL:
+            cluster.run("migrate", "escrow")
+        first_us, _ = cluster.call("escrow", "get_deadline", id=1)
+        time.sleep(2)
+        second_us, has_passed = cluster.call("escrow", "get_deadline", id=1)
+    return (
+        [] if first_us == second_us else [f"deadline_us={first_us} became {second_us} without a write, {has_passed=}"]
+    )
+
+
+run_reproduction(find_violations)
