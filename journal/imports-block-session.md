@@ -6,7 +6,7 @@
 
 **Cause.** An import waits for the control group, and took the capacity that the session's keep-alives need.
 
-**Fix.** Python's imports have a lane of their own. An HTTP import resolves its name before it enters the session's queue. The Rust client's `import_name` is unchanged, and was not tested with that many imports.
+**Fix.** Python's imports have a lane of their own. An HTTP import resolves its name before it enters the session's queue. The Rust client has [its own fix](rust-imports-block-session.md).
 
 **Test.** `connectors/pending_imports_block_keep_alive`, also with `--http`.
 

@@ -1,6 +1,9 @@
 //! Runs one case with the Rust client, and prints its observation. Usage: client_driver CONFIG CASE IS_CONTROL
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
 
 use serde_json::{Value, json};
 use vatwork_client::{types::session::Command, *};
@@ -46,6 +49,10 @@ async fn main() -> Result<()> {
             println!("{:?}", session.import_name("bank").await.map(drop));
             Ok(())
         }
+        "none_key" => send_map_with_none_key(client.open_session(options).await?, is_control).await,
+        "pending_imports" => call_beside_pending_imports(client, is_control).await,
+        "release_beside_import" => release_beside_pending_import(client, is_control).await,
+        "drop_before_keyed_result" => drop_before_keyed_result(client, is_control).await,
         case => panic!("unknown case={case}"),
     }
 }
@@ -117,5 +124,99 @@ async fn repeat_keyed_call(session: Session, reuses_map: bool) -> Result<()> {
         }
     }
     println!("repeated");
+    Ok(())
+}
+
+/// Prints whether the map `{None: 0}` is echoed as the reference beside it.
+async fn send_map_with_none_key(session: Session, is_control: bool) -> Result<()> {
+    let bank = session.import_name("bank").await?;
+    let mut totals = HashMap::from([(None, 0)]);
+    totals.extend(is_control.then_some((Some("cash"), 1)));
+    let arguments = HashMap::from([("value", (totals, &bank))]);
+    match bank.call::<(Reference, Reference)>("echo", &arguments).await {
+        Ok((reference, _)) => println!("reference {reference}"),
+        Err(error) => println!("no reference: {error}"),
+    }
+    Ok(())
+}
+
+/// Waits for a line of input, abandons many imports, and prints the longest latency of later calls.
+async fn call_beside_pending_imports(client: Client, is_control: bool) -> Result<()> {
+    let shard = Some(client.resolve_name("bank").await?.shard);
+    let options =
+        SessionOptions { shard, idle_timeout: Duration::from_secs(10), ..Default::default() };
+    let session = client.open_session(options).await?;
+    let bank = session.import_name("bank").await?;
+    println!("ready");
+    tokio::task::spawn_blocking(|| std::io::stdin().lines().next()).await.unwrap();
+    for _ in 0..if is_control { 3 } else { 300 } {
+        let _ = tokio::time::timeout(Duration::from_millis(1), session.import_name("bank")).await;
+    }
+    let (end_time, mut max_latency) = (Instant::now() + Duration::from_secs(25), Duration::ZERO);
+    while Instant::now() < end_time {
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        let start_time = Instant::now();
+        let call = bank.call::<u64>("echo", &json!({"value": 1}));
+        match tokio::time::timeout(Duration::from_secs(20), call).await {
+            Ok(Err(error)) => {
+                println!("{error}");
+                return Ok(());
+            }
+            _ => max_latency = max_latency.max(start_time.elapsed()),
+        }
+        eprintln!("latency={:?}", start_time.elapsed());
+    }
+    println!("{}", max_latency.as_millis());
+    Ok(())
+}
+
+/// Waits for a line of input, starts an import, and prints the first cleanup that is blocked.
+async fn release_beside_pending_import(client: Client, is_control: bool) -> Result<()> {
+    let shard = Some(client.resolve_name("bank").await?.shard);
+    let session = client.open_session(SessionOptions { shard, ..Default::default() }).await?;
+    let bank = session.import_name("bank").await?;
+    let escrow = bank.call::<Reference>("create_child", &json!({"label": "escrow"})).await?;
+    println!("ready");
+    tokio::task::spawn_blocking(|| std::io::stdin().lines().next()).await.unwrap();
+    if !is_control {
+        let session = session.clone();
+        tokio::spawn(async move { session.import_name("bank").await });
+    }
+    let (target, arguments) = (escrow.get_name(), session.encode_value(&json!({}))?);
+    let call =
+        Command::Call { target, method: "get_label".into(), arguments, names_promise: false };
+    drop(escrow);
+    let wait_for_release = async {
+        while session.submit_raw_command(None, call.clone()).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    };
+    if tokio::time::timeout(Duration::from_secs(30), wait_for_release).await.is_err() {
+        println!("release");
+    } else if let Ok(result) = tokio::time::timeout(Duration::from_secs(30), session.close()).await
+    {
+        result?;
+    } else {
+        println!("close");
+    }
+    Ok(())
+}
+
+/// Drops a reference while an unread keyed result has its name, and uses that name after the key's expiry.
+async fn drop_before_keyed_result(client: Client, is_control: bool) -> Result<()> {
+    let options = SessionOptions { idle_timeout: Duration::from_secs(6), ..Default::default() };
+    let session = client.open_session(options).await?;
+    let bank = session.import_name("bank").await?;
+    let account = bank.call::<Reference>("get_account", &json!({})).await?;
+    let (target, arguments) = (bank.get_name(), session.encode_value(&json!({}))?);
+    let call =
+        Command::Call { target, method: "get_account".into(), arguments, names_promise: false };
+    let pending = session.submit_raw_command(Some("account".into()), call);
+    let retained_account = is_control.then_some(account);
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let account = session.decode_value::<Reference>(&pending.await?.unwrap())?;
+    drop(retained_account);
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    println!("{:?}", account.call::<Value>("get_label", &json!({})).await.map(drop));
     Ok(())
 }

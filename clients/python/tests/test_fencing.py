@@ -2,6 +2,7 @@
 
 import time
 import uuid
+import weakref
 
 import pytest
 
@@ -78,3 +79,24 @@ def test_key_deadline_advances_while_the_session_is_busy(cluster, client):
     while time.monotonic() < end_time:
         counter.call("get")
     assert counter.call_with_key("invoice", "increment", amount=1) == 1
+
+
+def test_leaving_a_fenced_session_reports_its_unsaved_call(cluster, client):
+    name, key = cluster.deploy_component("counter_v1"), uuid.uuid4().hex
+    session = client.open_session(key=key)
+    counter = session.import_name(name)
+    client.open_session(key=key)
+    with pytest.raises(errors.SessionFencedError), session:
+        counter.start_call("increment", amount=1)
+
+
+def test_left_session_is_freed_with_its_last_reference(client):
+    with client.open_session(key=uuid.uuid4().hex) as session:
+        get_session = weakref.ref(session)
+    assert client._driver.maintenance_tasks
+    del session
+    end_time = time.monotonic() + 30
+    while client._driver.maintenance_tasks and time.monotonic() < end_time:
+        time.sleep(0.05)
+    assert get_session() is None
+    assert not client._driver.maintenance_tasks

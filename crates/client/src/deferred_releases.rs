@@ -35,11 +35,6 @@ impl DeferredReleases {
         self.uses.entry(name).and_modify(|name_use| name_use.is_released = true);
     }
 
-    pub fn has_released_names(&self, sequences: Range<u64>) -> bool {
-        let mut names = self.results.range(sequences).flat_map(|(_, names)| names);
-        names.any(|name| self.uses[name].is_released)
-    }
-
     /// Returns the names to release again. `sequences` must not be reversed.
     pub fn record_discard(&mut self, sequences: Range<u64>) -> Vec<LocalName> {
         let mut released_names = Vec::new();

@@ -1,8 +1,8 @@
 //! The task that keeps one session alive, frees what the application has dropped, and closes it.
 //!
 //! A release can race with the arrival of the same name in a result or an import. The kernel keeps
-//! a name that occurs in a stored result, so it is enough that no discard and no import overlaps
-//! a release: rounds run one at a time, and a release excludes imports.
+//! a name that occurs in a numbered result, that a keyed result has returned, or that was imported
+//! while it was held. It is thus enough that no discard overlaps a release: rounds run one at a time.
 
 use std::{
     convert::Infallible,
@@ -53,7 +53,7 @@ impl Maintenance {
     /// `drop_signal` yields the next sequence number when the session's last handle is dropped.
     pub async fn run(self, drop_signal: oneshot::Receiver<u64>) {
         let mut unreleased_names = Vec::new();
-        // A round of cleanup can wait for the control group, so keep-alives must not wait for it.
+        // A round of cleanup can wait for a busy target, so keep-alives must not wait for it.
         let maintenance = async {
             tokio::try_join!(self.keep_alive(), self.collect_garbage(&mut unreleased_names))
         };
@@ -109,8 +109,6 @@ impl Maintenance {
         if !names.is_empty()
             && let Some(session) = self.session.upgrade().map(Session)
         {
-            let _import_exclusion = session.0.release_lock.write().await;
-            self.names.retain_unused_names(names);
             for (options, command) in self.names.create_releases(mem::take(names)) {
                 session.enqueue_command(options, None, Ok(command), decode_done).await?;
             }

@@ -153,7 +153,7 @@ struct CodecContext {
 impl Session {
     /// Encodes `source`, whose references must belong to this session.
     pub fn encode_value(&self, source: &impl Serialize) -> Result<Value> {
-        let (value, _) = self.run_codec(|| codec::encode_value(source));
+        let (value, _) = self.run_codec(|| codec::encode_message(source));
         value.map_err(|error| build_codec_error(format!("cannot encode the arguments: {error}")))
     }
 

@@ -12,10 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::{
-    sync::{RwLock, oneshot},
-    time::Instant,
-};
+use tokio::{sync::oneshot, time::Instant};
 use vatwork_abi::{
     LocalName, Outcome,
     limits::{MAX_BODY_BYTES, MAX_IDENTIFIER_BYTES, MAX_SLOT_COUNT},
@@ -106,8 +103,9 @@ impl OpenedSession {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cleanup {
     /// Dropping a [`Pending`] discards its result, dropping a [`Reference`] releases it, and
-    /// dropping everything closes the session. A session with a key may have other users, so it
-    /// stays open, and keeps its imports and the references in its keyed commands' results.
+    /// dropping everything closes the session. The references in keyed commands' results stay until
+    /// [`Session::release`]. A session with a key may have other users, so it stays open, and keeps
+    /// its imports too.
     Automatic,
     /// Nothing is freed until the application says so, so that another process can resume the
     /// session with [`Client::resume_session`]. For that, its commands are admitted in one order,
@@ -138,8 +136,6 @@ pub(crate) struct SessionState {
     pub names: Arc<NameTable>,
     /// Empty under [`Cleanup::Automatic`].
     deferred_releases: Mutex<DeferredReleases>,
-    /// Shared by imports, and exclusive for an automatic or deferred release.
-    pub release_lock: RwLock<()>,
     drop_signal: Option<oneshot::Sender<u64>>,
 }
 
@@ -177,7 +173,6 @@ impl Session {
             windows,
             names: Arc::default(),
             deferred_releases: Mutex::default(),
-            release_lock: RwLock::default(),
             drop_signal: Some(drop_sender),
         });
         let maintenance = Maintenance {
@@ -225,7 +220,6 @@ impl Session {
     }
 
     async fn perform_import(&self, request: ClientRequest) -> Result<Reference> {
-        let _release_exclusion = self.0.release_lock.read().await;
         let name = match self.0.client.perform_request(request, Timing::Immediate).await? {
             Response::Imported(name) => name,
             response => return Err(Error::from_unexpected_response(response)),
@@ -260,10 +254,8 @@ impl Session {
     /// Returns the result of an earlier command, waiting for it if it is pending.
     pub fn fetch_result<R: DeserializeOwned>(&self, id: CommandId) -> Pending<R> {
         match id {
-            CommandId::Key(_) if self.0.origin == Origin::OpenedByKey => {
-                self.submit_fetch(id, pending::decode_pinned_result)
-            }
-            _ => self.submit_fetch(id, pending::decode_result),
+            CommandId::Key(_) => self.submit_fetch(id, pending::decode_pinned_result),
+            CommandId::Sequence(_) => self.submit_fetch(id, pending::decode_result),
         }
     }
 
@@ -296,11 +288,6 @@ impl Session {
     pub async fn discard_results(&self, sequences: Range<u64>) -> Result<()> {
         let sequences = self.0.numbering.to_kernel_range(sequences, *self.0.next_sequence.lock());
         self.submit_discard(sequences.clone()).await?;
-        let has_releases = self.0.deferred_releases.lock().has_released_names(sequences.clone());
-        let _import_exclusion = match has_releases {
-            true => Some(self.0.release_lock.write().await),
-            false => None,
-        };
         let names = self.0.deferred_releases.lock().record_discard(sequences);
         for names in names.chunks(MAX_SLOT_COUNT) {
             let release = self.submit_release(names.to_vec());

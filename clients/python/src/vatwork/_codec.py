@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import dataclasses
 import struct
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 from datetime import date, datetime, timedelta
 from decimal import Decimal
 from fractions import Fraction
@@ -55,15 +55,53 @@ def encode_set(encoder: cbor2.CBOREncoder, elements: Set[object]) -> None:
     encoder.encode(sorted(elements, key=format_sort_key))
 
 
+def encode_dataclass(encoder: cbor2.CBOREncoder, item: Any) -> None:
+    """Refuses an `item` that also has a built-in type's content, unless that repeats its fields."""
+    fields = {field.name: getattr(item, field.name) for field in dataclasses.fields(item)}
+    if isinstance(item, Mapping):
+        has_other_content = not item.items() <= fields.items()
+    else:
+        has_other_content = isinstance(item, BUILT_IN_TYPES)
+    if has_other_content:
+        raise errors.EncodeError(
+            f"cannot encode type={type(item).__name__}: it has both dataclass fields and the "
+            "content of its base type; pass one of the two"
+        )
+    encoder.encode(fields)
+
+
+# cbor2 encodes a subclass of one of these as that type, without calling `default`.
+BUILT_IN_TYPES = (Mapping, Sequence, Set, int, float)
+
+
+class EncoderTable(dict[type, Any]):
+    """cbor2 looks up exact types, so this adds the subclasses that it would encode wrongly."""
+
+    def __missing__(self, item_type: type) -> Any:
+        if item_type not in PLAIN_TYPES:
+            if dataclasses.is_dataclass(item_type) and issubclass(item_type, BUILT_IN_TYPES):
+                return encode_dataclass
+            for base_type in (float, set, frozenset):
+                if issubclass(item_type, base_type):
+                    return self[base_type]
+        raise KeyError(item_type)
+
+
+PLAIN_TYPES = frozenset([dict, list, bool, bytes, tuple, type(None)])
 # By default cbor2 tags most of these types and writes non-finite floats in 16 bits, which
 # components refuse.
-ENCODERS: dict[type, Any] = {
-    **dict.fromkeys([Decimal, Fraction, UUID, complex, date, datetime], refuse_type),
-    timedelta: encode_duration,
-    float: lambda encoder, number: encoder.write(b"\xfb" + struct.pack(">d", number)),
-    set: encode_set,
-    frozenset: encode_set,
-}
+ENCODERS = EncoderTable(
+    {
+        **dict.fromkeys([Decimal, Fraction, UUID, complex, date, datetime], refuse_type),
+        timedelta: encode_duration,
+        float: lambda encoder, number: encoder.write(b"\xfb" + struct.pack(">d", number)),
+        set: encode_set,
+        frozenset: encode_set,
+        # cbor2's own, which spare the most frequent items a call of `__missing__`.
+        int: cbor2.CBOREncoder.encode_int,
+        str: cbor2.CBOREncoder.encode_string,
+    }
+)
 
 
 def check_limit(parameter: str, value: int, limit: int) -> None:
@@ -74,7 +112,11 @@ def check_limit(parameter: str, value: int, limit: int) -> None:
 def check_identifier(parameter: str, text: object) -> None:
     if not isinstance(text, str):
         raise errors.EncodeError(f"{parameter}={text!r} is not a string")
-    check_limit(f"{parameter}_bytes", len(text.encode()), MAX_IDENTIFIER_BYTES)
+    try:
+        byte_count = len(text.encode())
+    except UnicodeError as error:
+        raise errors.EncodeError(f"{parameter}={text!r} is not valid Unicode") from error
+    check_limit(f"{parameter}_bytes", byte_count, MAX_IDENTIFIER_BYTES)
 
 
 def find_slot_index(entries: Mapping[Any, Any], slot_count: int) -> int | None:
@@ -112,9 +154,8 @@ def encode_value(session: Session, value: object, output: Value) -> int:
         if isinstance(item, Reference):
             encoder.encode({None: len(slots)})
             slots.append(item._to_name(session))
-        elif dataclasses.is_dataclass(item):
-            fields = dataclasses.fields(item)
-            encoder.encode({field.name: getattr(item, field.name) for field in fields})
+        elif dataclasses.is_dataclass(type(item)):
+            encode_dataclass(encoder, item)
         else:
             refuse_type(encoder, item)
 

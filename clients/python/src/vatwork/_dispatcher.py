@@ -48,6 +48,24 @@ LaneKey = SpecialLane | int
 UNORDERED_LANES = (SpecialLane.UNORDERED, SpecialLane.FETCHES, SpecialLane.IMPORTS)
 
 
+SESSION_ENDING_ERRORS = (
+    errors.UnknownSessionError,
+    errors.SessionFencedError,
+    errors.ClientClosedError,
+    errors.UnauthenticatedError,
+)
+"""The session has ended, will expire or is another process's."""
+
+
+@dataclass(slots=True)
+class SaveStatus:
+    """Whether a session has ended before one of its commands was acknowledged."""
+
+    error: errors.VatworkError | None = None
+    is_reported: bool = False
+    """Such an error has been raised to the application since it last submitted a command."""
+
+
 @dataclass(eq=False, slots=True)
 class Submission:
     request: Request
@@ -61,6 +79,8 @@ class Submission:
     on_answer: Callable[[], None] = lambda: None
     """Called at the last response, before any waiter can observe it."""
     permit: Permit | None = None
+    save_status: SaveStatus | None = None
+    """Of a command's session."""
     trace: int = 0
     """Kept here, because a fetch replaces `request` once the command is saved."""
     attempt_count: int = 0
@@ -83,6 +103,8 @@ class Submission:
     def get_response(self) -> Response:
         """The outcome must have arrived."""
         if isinstance(self.outcome, errors.VatworkError):
+            if self.save_status and isinstance(self.outcome, SESSION_ENDING_ERRORS):
+                self.save_status.is_reported = True
             raise self.outcome
         assert self.outcome is not None
         return self.outcome
@@ -106,6 +128,9 @@ class Submission:
         )
 
     def set_error(self, error: errors.VatworkError) -> None:
+        is_unsaved = isinstance(error, SESSION_ENDING_ERRORS) and not self.is_acknowledged
+        if self.save_status and is_unsaved:
+            self.save_status.error = error
         self.outcome = error
         self.wake_waiters()
 
@@ -238,7 +263,7 @@ class Dispatcher:
             submissions = list(queue.accepted.values())
             for lane in queue.lanes.values():
                 submissions += (*lane.unacknowledged.values(), *lane.unsent)
-            for submission in submissions:
+            for submission in sorted(submissions, key=lambda item: item.serial_number):
                 submission.set_error(error)
         self._queues.clear()
 

@@ -98,12 +98,13 @@ class Driver:
             final_error = error
         finally:
             self._stream.close()
-            with self._submission_lock:
-                self._final_error = final_error
-            for event in self._take_events(0):
-                if isinstance(event, Submission):
-                    event.set_error(final_error)
+            # In submission order, so that a session's `close` fails after its earlier commands.
             self._dispatcher.fail_submissions(final_error)
+            with self._submission_lock:
+                for event in self._take_events(0):
+                    if isinstance(event, Submission):
+                        event.set_error(final_error)
+                self._final_error = final_error
 
     def _exchange_frames(self) -> None:
         maintenance_time = 0.0

@@ -4,20 +4,22 @@ import contextlib
 import functools
 import random
 import time
+import weakref
 from collections.abc import Mapping
 from typing import Self
 
 from vatwork import _codec
-from vatwork._dispatcher import LaneKey, SpecialLane, Submission, format_component_id
+from vatwork._dispatcher import (
+    SESSION_ENDING_ERRORS,
+    LaneKey,
+    SaveStatus,
+    SpecialLane,
+    Submission,
+    format_component_id,
+)
 from vatwork._driver import Driver
 from vatwork._window import Permit, Windows
-from vatwork.errors import (
-    ClientClosedError,
-    EncodeError,
-    SessionFencedError,
-    UnauthenticatedError,
-    UnknownSessionError,
-)
+from vatwork.errors import EncodeError
 from vatwork.pending import Pending, Steps
 from vatwork.reference import Reference
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
@@ -53,6 +55,8 @@ class Session:
         self._has_key = has_key
         self._driver = driver
         self._windows = windows
+        # Not the session itself, which a keep-alive would then keep from being freed.
+        self._queue_key = object()
         self._trace_generator = random.Random()
         self._id = opened.session
         self._process = self._discard_process = process
@@ -73,13 +77,17 @@ class Session:
         )
         self._keep_alive_time = time.monotonic() + self._keep_alive_interval_s
         self._last_maintenance: Submission | None = None
+        self._save_status = SaveStatus()
+        self._is_finished = self._has_weak_maintenance = False
         driver.maintenance_tasks.add(self._run_maintenance)
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_exception: object) -> None:
+    def __exit__(self, exception_type: type[BaseException] | None, *_details: object) -> None:
         """A session with a key is left open, because a later process needs its stored outcomes."""
+        # The block's own exception is not replaced.
+        self._save_status.is_reported |= exception_type is not None
         if self._has_key:
             self._driver.run_operation(self._leave_keyed_session())
         else:
@@ -113,13 +121,47 @@ class Session:
         self._driver.run_operation(release_names())
 
     def close(self) -> None:
-        """Waits until every submitted call is saved, then frees all but the idempotency keys."""
-        request = SessionRequest(close=Empty(), process=self._process)
-        self._driver.run_operation(self._leave_session(request))
+        """Waits until every submitted call is saved, then frees all but the idempotency keys.
+
+        If the session ended before a call was saved, this raises that call's error, unless the
+        application has already received one.
+        """
+
+        def close_session() -> Steps[None]:
+            self._is_finished = True
+            yield from self._leave_session(SessionRequest(close=Empty(), process=self._process))
+            self._check_save_status()
+
+        self._driver.run_operation(close_session())
+
+    def _check_save_status(self) -> None:
+        if self._save_status.error and not self._save_status.is_reported:
+            self._save_status.is_reported = True
+            raise self._save_status.error
 
     def _leave_keyed_session(self) -> Steps[None]:
         """No later process would discard the results of this one's numbered commands."""
+        self._add_weak_maintenance()
         yield from self._leave_session(SessionRequest(keep_alive=Empty()))
+        yield from self._discard_finished_results()
+        self._check_save_status()
+
+    def _add_weak_maintenance(self) -> None:
+        """Keeps the session alive and its key deadline fresh while the application can use it."""
+        if self._has_weak_maintenance:
+            return
+        self._has_weak_maintenance = True
+        tasks, get_session = self._driver.maintenance_tasks, weakref.ref(self)
+
+        def run_maintenance(now: float) -> None:
+            if (session := get_session()) and not session._is_finished:
+                session._run_maintenance(now)
+            else:
+                tasks.discard(run_maintenance)
+
+        tasks.add(run_maintenance)
+
+    def _discard_finished_results(self) -> Steps[None]:
         if not self._unanswered_sequences:
             yield from self._discard_own_results()
             return
@@ -157,17 +199,14 @@ class Session:
             yield from self._leave_session(request)
 
     def _leave_session(self, request: SessionRequest) -> Steps[None]:
-        """Stops the keep-alives, and sends `request` once every submitted call is saved."""
+        """Removes the driver's references to this session, and sends `request` after every ack."""
         self._stop_maintenance()
         submission = self._create_submission(request)
         submission.lane = SpecialLane.AFTER_ACKS
         yield from self._perform_cleanup(submission)
 
     def _perform_cleanup(self, submission: Submission) -> Steps[None]:
-        # In these cases the session has ended, will expire or is another process's.
-        with contextlib.suppress(
-            UnknownSessionError, SessionFencedError, ClientClosedError, UnauthenticatedError
-        ):
+        with contextlib.suppress(*SESSION_ENDING_ERRORS):
             yield from self._driver.perform_request(submission)
 
     def _identify_name(self, name: LocalName) -> str:
@@ -220,7 +259,7 @@ class Session:
 
     def _create_submission(self, operation: SessionRequest) -> Submission:
         operation.session.CopyFrom(self._id)
-        return Submission(Request(session=operation), self._id.shard, queue_key=self)
+        return Submission(Request(session=operation), self._id.shard, queue_key=self._queue_key)
 
     def _submit_command(self, command: Submit, lane: LaneKey = 0) -> Pending:
         request = Request(session=SessionRequest(submit=command))
@@ -248,8 +287,15 @@ class Session:
         # Below 2^53, so that every JSON parser reads it exactly. 0 means untraced.
         command.trace = trace = self._trace_generator.getrandbits(53) or 1
         submission = Submission(
-            request, self._id.shard, queue_key=self, lane=lane, permit=permit, trace=trace
+            request,
+            self._id.shard,
+            queue_key=self._queue_key,
+            lane=lane,
+            permit=permit,
+            save_status=self._save_status,
+            trace=trace,
         )
+        self._save_status.is_reported = False
         command_id = command.id
         if idempotency_key is None:
             self._has_numbered_commands = True
@@ -293,6 +339,7 @@ class Session:
             if last_maintenance.outcome is None:
                 return
             if isinstance(last_maintenance.outcome, Exception):
+                self._is_finished = True
                 self._stop_maintenance()
                 return
             new_deadline = last_maintenance.outcome.session_opened.key_deadline

@@ -63,8 +63,15 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         arguments.session.get_or_insert_with(|| "default".into());
     }
     let mut trace = None;
-    let (error, is_outcome_unknown) = match arguments.perform_call(&mut trace) {
-        Ok(Ok(result)) => return arguments.output.print_summary(&result, &result),
+    let (error, is_outcome_unknown, printed) = match arguments.perform_call(&mut trace) {
+        Ok(Ok(result)) => {
+            return match arguments.output.print_summary(&result, &result) {
+                Err(error) if !crate::is_broken_pipe(&error) => {
+                    Err(error.context("the call took effect, but its result could not be printed"))
+                }
+                printed => printed,
+            };
+        }
         Ok(Err((rejection, upgraded_component))) => {
             let error = JsonRejection::new(&rejection).with_upgraded_component(upgraded_component);
             let hint = match rejection.reason {
@@ -74,16 +81,20 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
                 _ => "",
             };
             let message = format!("{error}{hint}");
-            arguments.output.print_report(&FailureReport { error, trace }, |_| ())?;
-            (anyhow!(message), rejection.is_outcome_unknown())
+            let printed = arguments.output.print_report(&FailureReport { error, trace }, |_| ());
+            (anyhow!(message), rejection.is_outcome_unknown(), printed)
         }
         Err(cause) => {
             let is_unknown =
                 trace.is_some() && cause.downcast_ref().is_none_or(Error::is_outcome_unknown);
             let error = json!({"kind": "no_result", "message": format!("{cause:#}"), "outcome_unknown": is_unknown});
-            arguments.output.print_report(&FailureReport { error, trace }, |_| ())?;
-            (cause, is_unknown)
+            let printed = arguments.output.print_report(&FailureReport { error, trace }, |_| ());
+            (cause, is_unknown, printed)
         }
+    };
+    let error = match printed {
+        Ok(()) => error,
+        Err(cause) => anyhow!("{error:#}; the report could not be printed: {cause:#}"),
     };
     Err(if is_outcome_unknown {
         anyhow!("the call may have taken effect: {error:#}")

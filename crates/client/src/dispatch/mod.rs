@@ -23,6 +23,7 @@ use vatwork_types::{
     NodeId, SessionId, ShardId,
     overload::Overload,
     request::{RequestBody, ShardRequest},
+    session::SessionOperation,
 };
 
 pub(crate) use self::lanes::LaneKey;
@@ -101,7 +102,16 @@ pub struct ClientStatistics {
     pub unacknowledged_bytes: usize,
 }
 
-type QueueKey = (ShardId, Option<SessionId>);
+type QueueKey = (ShardId, QueueKind);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum QueueKind {
+    Sessionless,
+    Session(SessionId),
+    /// An import can wait for the control group or another shard, and has no order with its
+    /// session's other requests.
+    Imports(SessionId),
+}
 
 pub(crate) struct Dispatcher {
     queues: BTreeMap<QueueKey, RequestQueue>,
@@ -207,7 +217,10 @@ impl Dispatcher {
 
     fn handle_route_update(&mut self, now: Instant, node: NodeId, update: RouteUpdate) {
         let RouteUpdate { shard, leader, is_reset } = update;
-        let queues = self.queues.range_mut((shard, None)..).take_while(|(key, _)| key.0 == shard);
+        let queues = self
+            .queues
+            .range_mut((shard, QueueKind::Sessionless)..)
+            .take_while(|(key, _)| key.0 == shard);
         for (key, queue) in queues {
             if is_reset && queue.node == Some(node) {
                 queue.reset_route();
@@ -309,9 +322,17 @@ impl Dispatcher {
 
 fn get_queue_key(request: &ClientRequest) -> QueueKey {
     match request {
-        ClientRequest::Routed(RequestBody::Shard(_, ShardRequest::Session { session, .. }))
-        | ClientRequest::ImportName { session, .. } => (session.shard, Some(*session)),
-        ClientRequest::Routed(body) => (body.get_shard(), None),
+        ClientRequest::Routed(RequestBody::Shard(
+            _,
+            ShardRequest::Session { session, operation: SessionOperation::Import(_), .. },
+        ))
+        | ClientRequest::ImportName { session, .. } => {
+            (session.shard, QueueKind::Imports(*session))
+        }
+        ClientRequest::Routed(RequestBody::Shard(_, ShardRequest::Session { session, .. })) => {
+            (session.shard, QueueKind::Session(*session))
+        }
+        ClientRequest::Routed(body) => (body.get_shard(), QueueKind::Sessionless),
     }
 }
 

@@ -186,7 +186,7 @@ impl Kernel {
                 }
                 self.mark_repeated_import(session, identity);
                 let name = self.hold_identity(session, identity);
-                self.mark_shared_name(session, name);
+                self.mark_imported_name(session, name);
                 Ok(Some(Response::Imported(name)))
             }
             SessionOperation::Identify(name) => {

@@ -1,7 +1,8 @@
 //! Keeps one process's automatic cleanup from releasing what another process holds.
 //!
 //! A session counts a name once for all of its processes. Only the owner reads numbered results, but
-//! an import or a keyed result can reach any of them.
+//! an import or a keyed result can reach any of them. A keyed result is also not discarded by its
+//! reader, so even a session's only process may not have read it yet.
 
 use vatwork_abi::LocalName;
 use vatwork_types::session::SINGLE_USE_KEY_PREFIX;
@@ -13,9 +14,14 @@ use crate::{
 };
 
 impl Kernel {
+    pub(super) fn mark_imported_name(&mut self, session: HolderId, name: LocalName) {
+        if !self.get_session(session).key.starts_with(SINGLE_USE_KEY_PREFIX) {
+            self.mark_shared_name(session, name);
+        }
+    }
+
     pub(super) fn mark_shared_name(&mut self, session: HolderId, name: LocalName) {
-        if !self.get_session(session).key.starts_with(SINGLE_USE_KEY_PREFIX)
-            && let Ok(identity) = self.get_held_identity(session, name)
+        if let Ok(identity) = self.get_held_identity(session, name)
             && self.store.get(SharedImportKey(session, identity)).is_none()
         {
             self.store.insert(SharedImportKey(session, identity), ());
