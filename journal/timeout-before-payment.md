@@ -12,9 +12,9 @@ The cost: two frames for each shard and poll. All due timers of a shard share a 
 
 The first attempt polled for every timer. That slowed chains of 1 ms timers, and failed that bound and two kernel tests. So shorter timers do not poll, and `known/payment_waits_for_unrelated_backlog`, whose deadline is 1 ms, can still lose its race. It usually wins, so `known/short_timeout_overtakes_payment` shows this with an outage of 1 s. No further fix was tried: a short timer that waits for a poll is late by the outage, which `known/poll_delays_short_timer` forbids.
 
-**Behind retries: fixed.** A queue of pure retries was not reported, because a report ended their deferral. It is now reported when its peer polls, and a report is deferred with the retries; only its end is read on arrival. The cost: after an upgrade, a component's polled timers wait for the retries that were queued for it. Test: `timer_follows_retries_that_wait_in_the_flow_queue_of_another_shard`.
+**Behind retries: open, and not reproduced.** Commit `393afaf1` reported a queue of pure retries when its peer polled, and deferred the report with the retries. It was undone, because its kernel test passed without it too: 3,000 or 12,000 retries behind a failed link preceded the timeout in every variant that was tried. Why they did is not known.
 
-By reading, and without a test, two backlogs are not reported. Outcomes for proxies have no known target. Nor do the waiters that a settled promise has yet to serve.
+By reading, and without a test, three backlogs are not reported. A report of pure retries would end their deferral. Outcomes for proxies have no known target. Nor do the waiters that a settled promise has yet to serve.
 
 **Behind a long outage: open.** No fix is possible. Take two runs. In one, shard 1 confirms a payment while its link to shard 2 is down. In the other, there is no payment and shard 1 never returns. Shard 2 sees the same in both. It must fire the timer in the second, since an unreachable party is what a timeout is for, so it fires it in the first. A second model checked this. It holds for an outage longer than the timer's wait, whatever that wait is, and for none of the other triggers.
 

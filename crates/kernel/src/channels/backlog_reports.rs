@@ -3,8 +3,7 @@
 //!
 //! A report enters the channel with the commit that changes the queue, so it overtakes the queued items and
 //! follows those that have left. That commit's frame has an early copy, because the channel's segments can
-//! take several frames. A queue of retries is reported only once its peer polls. The receiver keeps reports in
-//! memory only.
+//! take several frames. The receiver keeps reports in memory only.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -52,8 +51,6 @@ pub struct BacklogReports {
     reported_flows: FxHashSet<Flow>,
     /// The flows that the next batch reports.
     changed_flows: BTreeSet<Flow>,
-    /// By peer, the flows that have gained only retries since their last report.
-    retry_flows: FxHashMap<ShardId, BTreeSet<Flow>>,
     /// By target component, the ends that each peer's flows have yet to reach. No map or queue is empty.
     awaited_ends: FxHashMap<HolderId, BTreeMap<Flow, VecDeque<ReportedEnd>>>,
     arrival_times: FxHashMap<ShardId, MonotonicTime>,
@@ -71,22 +68,14 @@ fn find_target(destination: Destination) -> Option<HolderId> {
 }
 
 impl BacklogReports {
-    /// The queue of `flow` has gained an item.
-    pub(super) fn record_growth(&mut self, flow: Flow, is_foreground: bool) {
-        match find_target(flow.destination) {
-            Some(_) if is_foreground => _ = self.changed_flows.insert(flow),
-            Some(_) => _ = self.retry_flows.entry(flow.peer).or_default().insert(flow),
-            None => {}
-        }
-    }
-
-    pub(super) fn report_retries(&mut self, peer: ShardId) {
-        self.changed_flows.extend(self.retry_flows.remove(&peer).unwrap_or_default());
+    /// The queue of `flow` has gained a foreground item.
+    pub(super) fn record_growth(&mut self, flow: Flow) {
+        self.changed_flows.extend(find_target(flow.destination).map(|_| flow));
     }
 
     /// The previous leader may have reported the queue of `flow`.
     pub(super) fn inherit_flow(&mut self, flow: Flow) {
-        self.record_growth(flow, true);
+        self.record_growth(flow);
         self.reported_flows.extend(self.changed_flows.get(&flow));
     }
 
@@ -122,15 +111,11 @@ impl BacklogReports {
 impl Kernel {
     /// The head has left the queue of `flow`.
     pub(super) fn report_flow_progress(&mut self, flow: Flow, is_empty: bool) {
-        let BacklogReports { reported_flows, changed_flows, retry_flows, .. } =
-            &mut self.channels.reports;
+        let BacklogReports { reported_flows, changed_flows, .. } = &mut self.channels.reports;
         if !is_empty {
             return changed_flows.extend(reported_flows.get(&flow));
         }
         changed_flows.remove(&flow);
-        if let Some(flows) = retry_flows.get_mut(&flow.peer) {
-            flows.remove(&flow);
-        }
         if reported_flows.remove(&flow) {
             self.append_item(flow.peer, &Item::Backlog(BacklogReport::new(flow, 0..0)), None);
         }
@@ -158,13 +143,6 @@ impl Kernel {
         report: BacklogReport,
     ) {
         if sequence >= self.get_channel_mut(peer).next_inbound_sequence {
-            self.receive_backlog_end(peer, report);
-        }
-    }
-
-    /// Takes only the end from `report`, whose segment has yet to be applied.
-    pub(super) fn receive_backlog_end(&mut self, peer: ShardId, report: BacklogReport) {
-        if !report.items.is_empty() {
             let items = 0..report.items.end;
             self.receive_backlog_report(peer, BacklogReport { items, ..report });
         }

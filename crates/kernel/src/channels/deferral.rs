@@ -138,17 +138,11 @@ pub fn is_deferrable(item: &Item) -> bool {
 impl Kernel {
     /// `items` are those of the segment that follows every applied and deferred one of `peer`.
     pub(crate) fn defer_or_apply_segment(&mut self, peer: ShardId, items: Vec<Item>) {
-        let can_wait =
-            |item: &Item| is_deferrable(item) || item.is_lazy() || matches!(item, Item::Backlog(_));
+        let can_wait = |item: &Item| is_deferrable(item) || item.is_lazy();
         if self.deferred.item_count < MAX_DEFERRED_ITEM_COUNT
             && items.iter().all(can_wait)
             && (items.iter().any(is_deferrable) || self.deferred.get_segment_count(peer) > 0)
         {
-            for item in &items {
-                if let Item::Backlog(report) = item {
-                    self.receive_backlog_end(peer, report.clone());
-                }
-            }
             let owner = items.iter().find_map(find_target).unwrap_or(HolderId::KERNEL);
             self.deferred.push_segment(peer, owner, items);
             return self.wake_task(Task::new(TaskKind::DeferredSegments, owner, WorkClass::Retry));

@@ -232,11 +232,10 @@ impl Kernel {
         if exceeds_credit {
             self.record_long_flow(flow.to_key(), item.get_message());
         }
-        let is_foreground = flow.is_foreground_item(&item);
-        if is_foreground {
+        if flow.is_foreground_item(&item) {
             self.record_queued_item(flow, item.get_message());
+            self.channels.reports.record_growth(flow);
         }
-        self.channels.reports.record_growth(flow, is_foreground);
         self.store.insert(flow.to_item_key(index), item);
         self.add_to_backlog(flow, 1);
     }

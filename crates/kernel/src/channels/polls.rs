@@ -307,7 +307,6 @@ impl Kernel {
         if self.channels.polls.query_epochs.insert(peer, query.id.epoch) != Some(query.id.epoch) {
             self.channels.reports.repeat_reports(peer);
         }
-        self.channels.reports.report_retries(peer);
         query.inbound_ends.retain(|source, end| self.get_expected_sequence(*source) < *end);
         self.channels.polls.unanswered_queries.insert(peer, query);
     }

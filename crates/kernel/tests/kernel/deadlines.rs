@@ -336,33 +336,6 @@ fn timer_follows_a_retry_that_its_shard_has_received_and_deferred() {
 }
 
 #[test]
-fn timer_follows_retries_that_wait_in_the_flow_queue_of_another_shard() {
-    const RETRY_COUNT: Label = 3000;
-    let mut scenario = Scenario::new();
-    let payer = scenario.spawn_peer(2);
-    scenario.call(payer.root, "retry", (scenario.escrow.root, 0..RETRY_COUNT));
-    scenario.client.run_until_idle();
-    scenario.call(payer.admin, SUSPEND, ());
-    scenario.upgrade_component(scenario.escrow);
-    scenario.client.run_until_idle();
-    scenario.client.broken_links.insert((2, 1));
-    scenario.client.submit_command(create_call(payer.admin, RESUME, ()));
-    scenario.client.run_for(Duration::from_secs(20));
-    assert!(scenario.client.get_statistics(2).notification_count > 1000);
-    scenario.set_timer(Duration::from_millis(10));
-    scenario.client.run_for(Duration::from_millis(500));
-    scenario.client.broken_links.clear();
-    let labels = scenario.read_labels();
-    assert_eq!(
-        labels.last(),
-        Some(&TIMER),
-        "index={:?}",
-        labels.iter().position(|label| *label == TIMER)
-    );
-    scenario.client.audit_state();
-}
-
-#[test]
 fn receipt_of_a_one_way_message_waits_for_the_shard_of_its_target() {
     let mut scenario = Scenario::new();
     scenario.escrow = scenario.spawn_peer(2);
