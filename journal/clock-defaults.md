@@ -9,5 +9,6 @@
 **Fix.** The SDK counts those reads too, and stores the record if its encoding has changed.
 
 **Open** for modules of earlier SDKs. Their own code decides whether to write, and the time is part of every `Delivery`, so the kernel does not see it being read.
+Not tried: the upgrade check could decode sampled records at two times, and refuse the module if the values differ. That would miss records beyond the sample, and modules that already run.
 
 **Tests.** `state/clock_default_changes_on_read`. With `--sdk-0.2` it is an expected failure.
