@@ -39,6 +39,8 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | Quotas | [client memory](client-memory.md), [outcomes above the quota](outcomes-above-the-quota.md), [reservation deadlock](reservation-deadlock.md), [stored result quota](stored-result-quota.md), [deploy at client quota](deploy-at-client-quota.md), [hang at reply budget](hang-at-reply-budget.md), [fetches exhaust reply budget](fetches-exhaust-reply-budget.md) |
 | Dead letters | [dead letter contents](dead-letter-contents.md), [redelivery order](redelivery-order.md), [redelivered spawn](redelivered-spawn.md), [listed dead letters](listed-dead-letters.md), [redelivered pipelined spawn](redelivered-pipelined-spawn.md), [termination drops failed handler](termination-drops-failed-handler.md) |
 | Upgrade checks | [idle records](idle-records.md), [changed messages](changed-messages.md), [misplaced fields](misplaced-fields.md), [skipped migrations](skipped-migrations.md), [migration by another type](migration-by-another-type.md), [shared entry defaults](shared-entry-defaults.md), [root replaces object](root-replaces-object.md), [clock defaults](clock-defaults.md), [growth after rollback](growth-after-rollback.md), [hidden types](hidden-types.md), [swapped positional fields](swapped-positional-fields.md), [root kind rollback](root-kind-rollback.md), [promised arguments](promised-arguments.md), [shared key variants](shared-key-variants.md), [trapping defaults](trapping-defaults.md), [extended defaults](extended-defaults.md), [variant rollback remedy](variant-rollback-remedy.md), [modules deployed under 0.2](modules-deployed-under-0-2.md), [renamed field in default](renamed-field-in-default.md), [strict promised arguments](strict-promised-arguments.md), [large records block rebuild](large-records-block-rebuild.md), [promised field moved](promised-field-moved.md), [defaults of invalid modules](defaults-of-invalid-modules.md), [large defaults](large-defaults.md), [large parameter defaults](large-parameter-defaults.md), [clock container default](clock-container-default.md), [derived default refused](derived-default-refused.md), [root moved after rollback](root-moved-after-rollback.md), [root swapped after rollback](root-swapped-after-rollback.md), [extended large default refused](extended-large-default-refused.md), [tail call errors](tail-call-errors.md), [uncompared defaults](uncompared-defaults.md), [default changes between samples](default-changes-between-samples.md), [omitted default field changes](omitted-default-field-changes.md), [suspended default blocks upgrade](suspended-default-blocks-upgrade.md), [panicking default blocks upgrade](panicking-default-blocks-upgrade.md), [old watcher blocks upgrades](old-watcher-blocks-upgrades.md) |
+| Dead letters | [a redelivery under 0.2](redelivery-under-release-0-2.md), [a leg sent under 0.2](leg-sent-under-release-0-2.md), [a large join skipped suspension](large-join-skips-suspension.md), [invalid arguments caused suspension](invalid-arguments-suspend.md), [dead letter contents](dead-letter-contents.md), [redelivery order](redelivery-order.md), [redelivered spawn](redelivered-spawn.md), [listed dead letters](listed-dead-letters.md), [redelivered pipelined spawn](redelivered-pipelined-spawn.md), [termination drops failed handler](termination-drops-failed-handler.md) |
+| Upgrade checks | [idle records](idle-records.md), [changed messages](changed-messages.md), [misplaced fields](misplaced-fields.md), [skipped migrations](skipped-migrations.md), [hidden types](hidden-types.md), [swapped positional fields](swapped-positional-fields.md), [root kind rollback](root-kind-rollback.md), [promised arguments](promised-arguments.md), [shared key variants](shared-key-variants.md), [trapping defaults](trapping-defaults.md), [extended defaults](extended-defaults.md), [variant rollback remedy](variant-rollback-remedy.md), [modules deployed under 0.2](modules-deployed-under-0-2.md), [renamed field in default](renamed-field-in-default.md), [strict promised arguments](strict-promised-arguments.md), [large records block rebuild](large-records-block-rebuild.md), [promised field moved](promised-field-moved.md), [defaults of invalid modules](defaults-of-invalid-modules.md), [large defaults](large-defaults.md), [large parameter defaults](large-parameter-defaults.md), [clock container default](clock-container-default.md), [derived default refused](derived-default-refused.md), [root moved after rollback](root-moved-after-rollback.md), [root swapped after rollback](root-swapped-after-rollback.md), [extended large default refused](extended-large-default-refused.md), [tail call errors](tail-call-errors.md), [uncompared defaults](uncompared-defaults.md), [default changes between samples](default-changes-between-samples.md), [omitted default field changes](omitted-default-field-changes.md), [suspended default blocks upgrade](suspended-default-blocks-upgrade.md), [panicking default blocks upgrade](panicking-default-blocks-upgrade.md), [old watcher blocks upgrades](old-watcher-blocks-upgrades.md) |
 | SDK, testkit and examples | [ambiguous encodings](ambiguous-encodings.md), [wrapping modules](wrapping-modules.md), [testkit upgrade points](testkit-upgrade-points.md), [testkit cpu limit](testkit-cpu-limit.md), [settlement traps](settlement-traps.md), [escrow on lost contract](escrow-on-lost-contract.md) |
 | Deployments and rollouts | [interrupted deploy](interrupted-deploy.md), [repeated upgrade](repeated-upgrade.md), [rollout rollback](rollout-rollback.md), [rollout soak](rollout-soak.md), [deploy retry loop](deploy-retry-loop.md), [delayed reservation](delayed-reservation.md), [deploy after termination](deploy-after-termination.md), [deploy timeout while finishing](deploy-timeout-while-finishing.md), [deploy repeats successful run](deploy-repeats-successful-run.md), [delayed name binding](delayed-name-binding.md) |
 | References | [reused session names](reused-session-names.md), [local name in start arguments](local-name-in-start-arguments.md), [import from absent shard](import-from-absent-shard.md), [reference to absent component](reference-to-absent-component.md), [reference in repeated result](reference-in-repeated-result.md), [release before discard](release-before-discard.md), [disconnected keyed call](disconnected-keyed-call.md) |
@@ -58,5 +60,5 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | Backup and restore | [backup outline](backup-outline.md), [backup of unfinished restore](backup-of-unfinished-restore.md), [backup of diverged shard](backup-of-diverged-shard.md), [old backup command](old-backup-command.md), [restore with dead founder](restore-with-dead-founder.md), [restore dedicated shards](restore-dedicated-shards.md), [backup with absent shard](backup-with-absent-shard.md), [backup token simulation](backup-token-simulation.md), [backup during partition](backup-during-partition.md), [cut holder loses request](cut-holder-loses-request.md), [deploy during restore](deploy-during-restore.md), [repeated finished restore](repeated-finished-restore.md), [backup omits abort](backup-omits-abort.md) |
 | Node | [large commit failovers](large-commit-failovers.md), [stalled disk](stalled-disk.md), [blocked log output](blocked-log-output.md), [log lock at restart](log-lock-at-restart.md), [sigterm in repair](sigterm-in-repair.md), [erased log tail](erased-log-tail.md), [stale synced position](stale-synced-position.md), [unused send window](slow-link-test-and-module-size.md), [retained log fills disk](retained-log-fills-disk.md) |
 | Access control and monitoring | [revocation and partitions](revocation-and-partitions.md), [revoked token label](revoked-token-label.md), [authority expiry](authority-expiry.md), [silent alerts](silent-alerts.md), [dashboard search after outage](dashboard-search-after-outage.md), [token of delayed request](token-of-delayed-request.md), [own token revocation](own-token-revocation.md), [false own revocation](false-own-revocation.md), [delayed refused revocation](delayed-refused-revocation.md), [json status omits expiry](json-status-omits-expiry.md), [lost revocation](lost-revocation.md) |
-| Manual and tests | [contradictions in the manual](contradictions-in-the-manual.md), [ignored SIGINT in reproductions](reproductions-ignored-sigint.md), [loosened tests](loosened-tests.md), [failing simulator seeds](failing-simulator-seeds.md), [repeated polls](new-leader-repeats-polls.md), [refusal through a removed node](removed-node-refuses-saved-call.md) |
+| Manual and tests | [contradictions in the manual](contradictions-in-the-manual.md), [ignored SIGINT in reproductions](reproductions-ignored-sigint.md), [loosened tests](loosened-tests.md), [failing simulator seeds](failing-simulator-seeds.md), [repeated polls](new-leader-repeats-polls.md), [refusal through a removed node](removed-node-refuses-saved-call.md), [partial node directory](partial-node-directory.md) |
 | Manual and tests | [contradictions in the manual](contradictions-in-the-manual.md), [ignored SIGINT in reproductions](reproductions-ignored-sigint.md), [loosened tests](loosened-tests.md), [review of changed tests](changed-tests-review.md), [discard overtakes fetch](discard-overtakes-fetch.md), [trace hash collision](trace-hash-collision.md), [terminated tree records](terminated-tree-records.md), [failing simulator seeds](failing-simulator-seeds.md) |

@@ -169,7 +169,7 @@ impl ClusterDirectory {
         ];
         write_private_files(&self.0, &files)?;
         let template = self.load_node_template(&cluster)?;
-        nodes.iter().try_for_each(|node| self.write_node_directory(&template, node, None))?;
+        self.create_node_directories(&template, nodes, |_| None)?;
         for node in nodes {
             write_bootstrap_permit(&self.get_node_directory(node.member.id))?;
         }
@@ -197,9 +197,7 @@ impl ClusterDirectory {
             let seeds = seeds.map(|member| (member.id, member.peer_address.to_string()));
             Some(SeedList(seeds.collect())).filter(|seeds| !seeds.0.is_empty())
         };
-        for node in nodes {
-            self.write_node_directory(&template, node, list_seeds(node.member.id))?;
-        }
+        self.create_node_directories(&template, nodes, list_seeds)?;
         if let [founder] = &cluster.nodes[..]
             && let Some(seeds) = list_seeds(founder.id)
         {
@@ -279,6 +277,27 @@ impl ClusterDirectory {
             ca_certificate: self.read_authorities()?,
             cluster_file_text: toml::to_string(cluster)?,
         })
+    }
+
+    /// A failed write leaves none of the directories, so that the command can be repeated.
+    fn create_node_directories(
+        &self,
+        template: &NodeTemplate,
+        nodes: &[NodeSpecification],
+        list_seeds: impl Fn(NodeId) -> Option<SeedList>,
+    ) -> Result<()> {
+        let describe_failure = || format!("cannot add a node to directory={:?}", self.0);
+        let staging_directory = tempfile::tempdir_in(&self.0).with_context(describe_failure)?;
+        let staging = Self(staging_directory.path().into());
+        for node in nodes {
+            staging.write_node_directory(template, node, list_seeds(node.member.id))?;
+        }
+        for id in nodes.iter().map(|node| node.member.id) {
+            let path = self.get_node_directory(id);
+            fs::rename(staging.get_node_directory(id), &path)
+                .with_context(|| format!("cannot create directory={path:?}"))?;
+        }
+        File::open(&self.0).and_then(|file| file.sync_all()).with_context(describe_failure)
     }
 
     fn write_node_directory(

@@ -1,6 +1,7 @@
 //! How the rows of earlier versions become those of [`super::schema`]. See `docs/formats.md`.
 
 mod dead_letters;
+mod deciders;
 mod promises;
 mod settlements;
 mod timers;
@@ -14,7 +15,10 @@ use vatwork_types::{
 use super::{
     Key,
     rows::{DependentGroup, Promise},
-    schema::{AlarmKey, DeadLetterKey, HeaderKey, HistoryKey, LaneKey, PromiseKey, SettlementKey},
+    schema::{
+        AlarmKey, ComponentKey, DeadLetterKey, EventKey, HeaderKey, HistoryKey, LaneKey,
+        PromiseKey, SettlementKey,
+    },
 };
 use crate::identity::PromiseId;
 
@@ -39,6 +43,8 @@ const CONVERSIONS: &[Conversion] = &[
         convert_value::<promises::PromiseWithoutOrigin, Promise>,
     ),
     Conversion::from_rows(FormatVersion::V3, DeadLetterKey::TAG, dead_letters::copy_context),
+    Conversion::from_rows(FormatVersion::V3, EventKey::TAG, dead_letters::mark_redelivered_watcher),
+    Conversion::from_rows(FormatVersion::V3, ComponentKey::TAG, deciders::require_termination_poll),
     Conversion::from_rows(FormatVersion::V3, AlarmKey::TAG, timers::move_timer),
     Conversion::from_rows(FormatVersion::V3, LaneKey::TAG, timers::add_timer_prerequisite),
 ];
