@@ -204,6 +204,7 @@ impl PeerMessage {
 
 /// What is routed to a group's leader.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "boxing would allocate for every request")]
 pub enum LeaderInput {
     Request(Request),
     Frame {
