@@ -8,5 +8,6 @@
 
 **Open, and not tried.** Discarding them at a takeover would also take the results of [calls in progress](python-reopen-discards-pending-result.md), and those that a Rust process can still fetch.
 That process would conclude that a payment was not saved. `close()` frees them, and keeps the keys.
+A fix needs the shard to store which owners' results no later process can read, and a request that exempts the calls in progress at the end of a `with` block.
 
 **Test.** `connectors/python_takeover_keeps_results` is expected to fail.

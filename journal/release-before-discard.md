@@ -9,6 +9,9 @@ Found by a model acting as tester, on real processes.
 **Fix.** The client records which results it has read a name from. It repeats the release after their discard, unless the name has arrived again.
 A process that crashes between the two leaves the release to its successor.
 
+**Open for a crash, and not tried** (`connectors/release_before_discard --crash`). The shard would have to store the release, and cancel it when any process fetches such a result.
+It would also need to know which results the client had read before it sent the release, which the protocol does not say.
+
 **Cost.** Client memory for each reference in an undiscarded result, and one more sequence number for the repeated release.
 
 **Tests.** `manual_session_can_release_a_name_before_it_discards_its_result`, `connectors/release_before_discard`.
