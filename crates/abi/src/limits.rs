@@ -14,7 +14,5 @@ pub const MAX_KEY_BYTES: usize = 1024;
 pub const MAX_CAUSE_COUNT: usize = 8;
 /// Longest log record or trap message. Longer text is truncated.
 pub const MAX_TEXT_BYTES: usize = 4096;
-/// Largest linear memory of a guest.
-pub const MAX_MEMORY_BYTES: usize = 32 << 20;
 /// Largest Wasm module.
 pub const MAX_MODULE_BYTES: usize = 8 << 20;

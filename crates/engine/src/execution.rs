@@ -6,7 +6,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use vatwork_abi::{Completion, limits::MAX_BODY_BYTES};
+use vatwork_abi::limits::MAX_BODY_BYTES;
 use vatwork_types::engine::{
     Execution, ExecutionLimits, ExecutionStatus, SyscallFlow, SyscallHandler,
 };
@@ -29,7 +29,6 @@ pub(crate) struct FiberExecution {
     call: CallFuture,
     pool: Rc<InstancePool>,
     limits: ExecutionLimits,
-    is_delivery: bool,
     /// Counted apart from instruction fuel, against the same limits: changing the store's fuel
     /// would restart its yield interval.
     syscall_fuel: u64,
@@ -45,12 +44,11 @@ impl FiberExecution {
     ) -> Self {
         let input_fuel = SLICE_FUEL_PER_INPUT_BYTE * input.len().min(MAX_BODY_BYTES) as u64;
         limits.slice_fuel = limits.slice_fuel.saturating_add(input_fuel);
-        let is_delivery = matches!(entry_point, EntryPoint::Deliver);
         let call = Box::pin(async move {
             let result = instance.call_export(entry_point, input, limits).await;
             (instance, result)
         });
-        Self { call, pool, limits, is_delivery, syscall_fuel: 0 }
+        Self { call, pool, limits, syscall_fuel: 0 }
     }
 
     fn finish_call(
@@ -63,14 +61,6 @@ impl FiberExecution {
                 output,
                 fuel_used: instruction_fuel + self.syscall_fuel,
             },
-            // A guest that cannot unwind its stack traps to end the delivery.
-            (Err(_), Some(output))
-                if self.is_delivery
-                    && let Ok(Completion::InvalidArguments { .. }) =
-                        postcard::from_bytes(&output) =>
-            {
-                ExecutionStatus::Finished { output, fuel_used: self.limits.slice_fuel }
-            }
             (Ok(_), None) => ExecutionStatus::Trapped {
                 message: "the guest returned without calling write_output".to_owned(),
             },

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, collections::VecDeque, ops::Range, sync::Arc};
 
-use vatwork_abi::ModuleHash;
+use vatwork_abi::{Completion, ModuleHash};
 use vatwork_types::engine::ExecutionLimits;
 use wasmtime::{Global, Memory, Result, Store, TypedFunc, Val, error::Context, format_err};
 
@@ -14,6 +14,7 @@ use crate::{
 };
 
 const MAX_IDLE_INSTANCE_COUNT: usize = 32;
+const TRAP_QUERY_FUEL: u64 = 1000;
 
 /// An export that the engine calls.
 #[derive(Clone, Copy)]
@@ -30,6 +31,7 @@ pub(crate) struct GuestInstance {
     describe: TypedFunc<(), ()>,
     describe_defaults: Option<TypedFunc<(), ()>>,
     check_overflow: Option<TypedFunc<(), ()>>,
+    is_decoding_arguments: Option<TypedFunc<(), u32>>,
     deliver: TypedFunc<u32, ()>,
     memory: Memory,
     card_table: Memory,
@@ -71,6 +73,9 @@ impl GuestInstance {
                 .get_typed_func(&mut store, "vatwork_describe_defaults")
                 .ok(),
             check_overflow: instance.get_typed_func(&mut store, "vatwork_check_overflow").ok(),
+            is_decoding_arguments: instance
+                .get_typed_func(&mut store, "vatwork_is_decoding_arguments")
+                .ok(),
             deliver: instance
                 .get_typed_func(&mut store, "vatwork_deliver")
                 .context("the module must export `vatwork_deliver(i32)`")?,
@@ -106,9 +111,27 @@ impl GuestInstance {
                 let export = export.as_ref().context("the module lacks the optional export")?;
                 export.call_async(&mut self.store, ()).await?
             }
-            EntryPoint::Deliver => self.deliver.call_async(&mut self.store, input_length).await?,
+            EntryPoint::Deliver => {
+                if let Err(trap) = self.deliver.call_async(&mut self.store, input_length).await {
+                    let used_fuel = limits.total_fuel - self.store.get_fuel()?;
+                    return self.attribute_trap(trap).await.map(|()| used_fuel);
+                }
+            }
         }
         Ok(limits.total_fuel - self.store.get_fuel()?)
+    }
+
+    /// Returns `trap`, unless it occurred while the guest decoded arguments: then their rejection is the output.
+    async fn attribute_trap(&mut self, trap: wasmtime::Error) -> Result<()> {
+        let Some(export) = &self.is_decoding_arguments else { return Err(trap) };
+        self.store.set_fuel(TRAP_QUERY_FUEL)?;
+        if !matches!(export.call_async(&mut self.store, ()).await, Ok(1)) {
+            return Err(trap);
+        }
+        let message = format!("decoding the arguments exceeded a limit: {trap:#}");
+        let output = postcard::to_stdvec(&Completion::InvalidArguments { message })?;
+        self.store.data_mut().output = Some(output);
+        Ok(())
     }
 
     /// Restores the state after instantiation. Returns false if memory grew, which Wasm cannot undo.

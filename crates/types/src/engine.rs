@@ -96,7 +96,6 @@ impl ExecutionLimits {
 
 impl Default for ExecutionLimits {
     fn default() -> Self {
-        let memory_bytes = vatwork_abi::limits::MAX_MEMORY_BYTES;
-        Self { total_fuel: 1_000_000_000, slice_fuel: 1_000_000, memory_bytes }
+        Self { total_fuel: 1_000_000_000, slice_fuel: 1_000_000, memory_bytes: 32 << 20 }
     }
 }

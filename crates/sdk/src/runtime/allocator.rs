@@ -56,9 +56,6 @@ impl Allocator {
             return true;
         }
         let page_count = byte_count.div_ceil(PAGE_BYTES);
-        super::dispatch::check_argument_memory(
-            (wasm32::memory_size::<0>() + page_count).saturating_mul(PAGE_BYTES),
-        );
         let first_page = wasm32::memory_grow::<0>(page_count);
         if first_page == usize::MAX {
             return false;

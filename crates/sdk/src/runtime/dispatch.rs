@@ -56,21 +56,22 @@ thread_local! {
     static IS_DECODING_ARGUMENTS: Cell<bool> = const { Cell::new(false) };
 }
 
-pub fn decode_arguments<T: Serialize + DeserializeOwned>(arguments: &Value) -> DeliveryResult<T> {
-    IS_DECODING_ARGUMENTS.set(true);
-    let result = codec::decode_arguments(arguments);
-    IS_DECODING_ARGUMENTS.set(false);
-    result.map_err(|error| Completion::InvalidArguments { message: error.to_string() })
+/// The engine asks this after a trap. Arguments that exhaust the fuel, memory or stack are the caller's
+/// fault, so they get `InvalidArguments` and cannot suspend the component.
+pub fn is_decoding_arguments() -> bool {
+    IS_DECODING_ARGUMENTS.get()
 }
 
-/// Precedes each growth of memory to `memory_bytes`. Arguments that exhaust it are the caller's fault, so
-/// they must not cause a trap, which can suspend the component.
-#[cfg(target_arch = "wasm32")]
-pub(super) fn check_argument_memory(memory_bytes: usize) {
-    // The rejection can need one more page.
-    if memory_bytes >= vatwork_abi::limits::MAX_MEMORY_BYTES && IS_DECODING_ARGUMENTS.take() {
-        host::reject_arguments("the decoded arguments exceed the component's memory limit");
-    }
+pub(super) fn end_argument_decoding() {
+    IS_DECODING_ARGUMENTS.set(false);
+}
+
+pub fn decode_arguments<T: Serialize + DeserializeOwned>(arguments: &Value) -> DeliveryResult<T> {
+    IS_DECODING_ARGUMENTS.set(true);
+    // After an error the flag stays set, because reporting it can exceed a limit too.
+    codec::decode_arguments(arguments)
+        .inspect(|_| end_argument_decoding())
+        .map_err(|error| Completion::InvalidArguments { message: error.to_string() })
 }
 
 pub fn check_no_arguments(arguments: &Value) -> DeliveryResult<()> {

@@ -54,6 +54,8 @@ mod imports {
 /// Makes a panic trap with its message and source location.
 pub(super) fn install_panic_hook() {
     std::panic::set_hook(Box::new(|information| {
+        // A panic in the author's `Deserialize` is an ordinary trap.
+        super::dispatch::end_argument_decoding();
         let message = information.payload_as_str().unwrap_or_default();
         let text = match information.location() {
             Some(location) => format!("panicked at {location}: {message}"),
@@ -75,13 +77,6 @@ pub(super) fn read_delivery(length: usize) -> (Delivery, Option<LocalName>) {
 pub(super) fn write_output(output: &impl Serialize) {
     let bytes = encode_envelope(output);
     imports::write_output(bytes.as_ptr(), bytes.len());
-}
-
-/// Ends the delivery from any depth of the stack.
-#[cfg(target_arch = "wasm32")]
-pub(super) fn reject_arguments(message: &str) -> ! {
-    write_output(&vatwork_abi::Completion::InvalidArguments { message: message.into() });
-    imports::panic(message.as_ptr(), message.len())
 }
 
 /// Available only in `vatwork_describe_defaults`.

@@ -1,0 +1,26 @@
+//! An escrow with `on_trap = suspend`, none of whose methods can panic.
+use std::collections::BTreeSet;
+
+use vatwork_sdk::prelude::*;
+
+#[data]
+#[serde(tag = "type")]
+pub enum Order {
+    Buy { quantity: u64 },
+    Basket { legs: Vec<Order> },
+}
+
+#[data]
+#[derive(Default)]
+pub struct Escrow {}
+
+#[object]
+impl Escrow {
+    pub fn submit_order(&self, _order: Order) {}
+
+    pub fn submit_orders(&self, _orders: Vec<Order>) {}
+
+    pub fn submit_sets(&self, _sets: Vec<BTreeSet<u64>>) {}
+}
+
+component!(Escrow; on_trap = suspend);
