@@ -1,14 +1,16 @@
 """After a write fails in `cluster init --add`, its repetition and `cluster certificates renew` must succeed.
 
 A limit on the file size fails the write, as a full disk does. The control has no limit, and adds two nodes.
+With `--client-file` the limit fails only the last write, of `client.toml`.
 """
 
 import subprocess
+import sys
 import tempfile
 
 from support import BINARY, IS_CONTROL, run_reproduction
 
-FILE_SIZE_LIMIT_BYTES = 100
+FILE_SIZE_LIMIT_BYTES = 800 if "--client-file" in sys.argv else 100
 
 
 def run_scenario():

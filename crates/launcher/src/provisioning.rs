@@ -197,13 +197,19 @@ impl ClusterDirectory {
             let seeds = seeds.map(|member| (member.id, member.peer_address.to_string()));
             Some(SeedList(seeds.collect())).filter(|seeds| !seeds.0.is_empty())
         };
+        // A repetition is refused once the directories exist, so no failure may leave them.
+        self.add_client_endpoints(&members, nodes)?;
         self.create_node_directories(&template, nodes, list_seeds)?;
         if let [founder] = &cluster.nodes[..]
             && let Some(seeds) = list_seeds(founder.id)
+            && let Err(error) = self.add_seeds(founder.id, seeds)
         {
-            self.add_seeds(founder.id, seeds)?;
+            for node in nodes {
+                fs::remove_dir_all(self.get_node_directory(node.member.id))?;
+            }
+            return Err(error);
         }
-        self.add_client_endpoints(&members, nodes)
+        Ok(())
     }
 
     /// Keeps the other lines of the file, if it still exists, and the seeds that it has.
