@@ -5,6 +5,7 @@
 //! have been lost, it tells the client to resend.
 
 mod admission;
+mod arrival;
 mod authentication;
 mod backend;
 mod budget;

@@ -19,7 +19,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{Notify, Semaphore},
-    time::sleep,
+    time::{Instant, sleep},
 };
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
@@ -27,6 +27,7 @@ use tower_service::Service;
 
 use crate::{
     ConnectionLimits, Gateway, HandshakeSlot, accept_connections,
+    arrival::{ArrivalReader, ArrivalTime},
     authentication::Caller,
     budget::{Budget, Holder, Lease, Owner, Share},
     exchange::OVERLOADED,
@@ -113,6 +114,7 @@ struct Connection {
     slot: Mutex<Slot>,
     close_signal: Arc<Notify>,
     phase: RequestPhase,
+    arrival_time: Arc<Mutex<Instant>>,
 }
 
 impl Server {
@@ -121,6 +123,7 @@ impl Server {
             close_signal: slot.close_signal.clone(),
             slot: Mutex::new(Slot::Unauthenticated { _slot: slot }),
             phase: RequestPhase::default(),
+            arrival_time: Arc::new(Mutex::new(Instant::now())),
         };
         let is_unauthenticated =
             |()| matches!(*connection.slot.lock(), Slot::Unauthenticated { .. });
@@ -142,7 +145,10 @@ impl Server {
         // This moves the socket from the listener's I/O driver to that of the current runtime.
         let stream = TcpStream::from_std(stream.into_std()?)?;
         stream.set_nodelay(true)?;
-        let stream = self.acceptor.accept(stream).await?;
+        let (reader, writer) = stream.into_split();
+        let reader =
+            ArrivalReader::new(reader, self.gateway.clone(), connection.arrival_time.clone());
+        let stream = self.acceptor.accept(tokio::io::join(reader, writer)).await?;
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
         let permit = is_http2.then(|| self.large_frame_permits.try_acquire().ok()).flatten();
         let max_frame_bytes = match permit {
@@ -164,7 +170,7 @@ impl Server {
 
     fn handle_request(
         self: &Arc<Self>,
-        request: Request<Incoming>,
+        mut request: Request<Incoming>,
         connection: &Connection,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
         let caller = self.gateway.authenticate(request.headers());
@@ -180,6 +186,9 @@ impl Server {
         let head_lease = self.gateway.0.budgets.charge_head(&holder, &request);
         let phase = (request.version() != Version::HTTP_2).then(|| connection.phase.clone());
         phase.as_ref().map_or_else(|| connection.phase.disable_timer(), RequestPhase::advance);
+        if phase.is_some() {
+            request.extensions_mut().insert(ArrivalTime(*connection.arrival_time.lock()));
+        }
         let server = self.clone();
         async move {
             let response = server.route_request(request.map(Body::new), caller, &holder).await;

@@ -20,7 +20,7 @@ use vatwork_api::json::{JsonBody, JsonReason, JsonRejection, TranscodeError, par
 use vatwork_types::{ComponentId, TraceId, session::Command};
 
 use super::{ApiError, error::render_error};
-use crate::{Gateway, authentication::Caller, local_client::LocalClient};
+use crate::{Gateway, arrival::ArrivalTime, authentication::Caller, local_client::LocalClient};
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const TRACE_HEADER: HeaderName = HeaderName::from_static("vatwork-trace");
@@ -34,7 +34,7 @@ pub(super) struct Context {
     pub gateway: Gateway,
     pub caller: Arc<Caller>,
     pub idempotency_key: Option<String>,
-    /// Precedes any pause of this process during which the request may have arrived.
+    /// Precedes any pause of this process, or wait for an earlier request, during which it may have arrived.
     pub arrival_time: Instant,
 }
 
@@ -53,7 +53,10 @@ impl<P: DeserializeOwned + Send> FromRequestParts<Gateway> for Head<P> {
         check_head(parts)?;
         let caller = parts.extensions.remove().expect("the server authenticates every request");
         let idempotency_key = parts.headers.get(IDEMPOTENCY_KEY).map(parse_key).transpose()?;
-        let arrival_time = gateway.0.stalls.estimate_arrival_time(Instant::now());
+        let arrival_time = match parts.extensions.get() {
+            Some(&ArrivalTime(time)) => time,
+            None => gateway.0.stalls.estimate_arrival_time(Instant::now()),
+        };
         let context = Context { gateway: gateway.clone(), caller, idempotency_key, arrival_time };
         Ok(Self(context, parameters))
     }

@@ -120,13 +120,10 @@ impl Kernel {
                 .and_then(|action| action.check_authority(principal).map(|()| action))
                 .unwrap_or_else(|message| Action::Refuse(CommandState::Invalid(message))),
         };
-        let action = self.apply_quotas(session, &id, action)?;
+        let action = self.apply_quotas(reply_to, session, &id, action)?;
         let action =
             self.apply_admission(context, session, &id, options.target_overload, action)?;
-        if let CommandId::Sequence(sequence) = id {
-            self.consume_sequence(session, sequence);
-            self.sessions.get_activity(session).writers.record_admission(reply_to);
-        }
+        self.consume_command_id(reply_to, session, &id);
         let row = self.get_session_mut(session);
         row.result_count += 1;
         let result_count = row.result_count;
@@ -148,6 +145,13 @@ impl Kernel {
             self.send_message(message);
         }
         Ok(())
+    }
+
+    fn consume_command_id(&mut self, source: ReplyAddress, session: HolderId, id: &CommandId) {
+        if let CommandId::Sequence(sequence) = id {
+            self.consume_sequence(session, *sequence);
+            self.sessions.get_activity(session).writers.record_admission(source);
+        }
     }
 
     /// A command that was invalid had no effect, so its key is free for another submission. The
@@ -201,10 +205,11 @@ impl Kernel {
         }
     }
 
-    /// The refusal of a keyed command is not stored, because refusals would keep the client above its
-    /// quota. Another attempt can therefore still run.
+    /// After a refusal that is not stored, another attempt of a keyed command can still run. That of
+    /// a numbered command gets `NoStoredResult`, as after a discard.
     fn apply_quotas(
         &mut self,
+        source: ReplyAddress,
         session: HolderId,
         id: &CommandId,
         mut action: Action,
@@ -229,8 +234,10 @@ impl Kernel {
         }
         match self.judge_command(session, id) {
             QuotaVerdict::Admit => Ok(action),
-            QuotaVerdict::Wait => Err(STORAGE_REFUSAL),
-            QuotaVerdict::Refuse(message) if is_keyed => Err(create_invalid_error(message)),
+            QuotaVerdict::RefuseUnstored(message) => {
+                self.consume_command_id(source, session, id);
+                Err(create_invalid_error(message))
+            }
             QuotaVerdict::Refuse(message) => Ok(Action::Refuse(CommandState::Invalid(message))),
         }
     }

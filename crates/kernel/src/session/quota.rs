@@ -20,8 +20,8 @@ use crate::{
 /// The charge for a session's own rows, apart from the three copies of its key.
 const SESSION_BYTES: u64 = 1024;
 const ACCOUNT_STEP_BYTES: u64 = 16 << 10;
-/// The multiple of a client's quota up to which the outcomes of its pending calls are stored even in
-/// the reserve of the disks.
+/// The multiple of a client's quota up to which the outcomes of its pending calls are stored even if
+/// a disk is short of space.
 const OUTCOME_LIMIT_FACTOR: u64 = 2;
 /// The same for the refusals of its numbered commands.
 const REFUSAL_LIMIT_FACTOR: u64 = 3;
@@ -39,9 +39,9 @@ pub struct SessionUsage {
 
 pub enum QuotaVerdict {
     Admit,
-    /// Nothing is stored, and the client resends.
-    Wait,
     Refuse(String),
+    /// The refusal itself must not be stored.
+    RefuseUnstored(String),
 }
 
 /// Like a component, a client can fill a part of the space that remains, so its keys limit its call
@@ -92,18 +92,20 @@ impl Kernel {
             return QuotaVerdict::Admit;
         }
         let client_bytes = self.update_account(session).client_total;
-        let can_store_refusal = client_bytes / REFUSAL_LIMIT_FACTOR <= self.get_client_quota();
+        // Stored refusals of keys would keep the client above its quota.
+        let can_store_refusal = matches!(id, CommandId::Sequence(_))
+            && client_bytes / REFUSAL_LIMIT_FACTOR <= self.get_client_quota();
         match self.check_client_quota(client_bytes) {
             Ok(()) => QuotaVerdict::Admit,
-            Err(_) if matches!(id, CommandId::Sequence(_)) && !can_store_refusal => {
-                QuotaVerdict::Wait
-            }
-            Err(message) => QuotaVerdict::Refuse(message),
+            Err(message) if can_store_refusal => QuotaVerdict::Refuse(message),
+            Err(message) => QuotaVerdict::RefuseUnstored(message),
         }
     }
 
     /// Whether a pending command can store an outcome of `outcome_bytes`. A watch can be repeated
-    /// later, but a call has had its effect, so no quota drops an outcome that the disks can hold.
+    /// later, but a call has had its effect, so its outcome is stored above the quota too, until the
+    /// client stores as much as is still available on the fullest disk. Unlike a delivery, an outcome
+    /// cannot wait for the disks of a minority.
     pub(super) fn check_outcome_quota(
         &mut self,
         session: HolderId,
@@ -115,7 +117,7 @@ impl Kernel {
         }
         let usage = self.update_account(session);
         match self.is_call(subscription) {
-            true if self.get_majority_disk_quota() > 0 => Ok(()),
+            true if usage.client_total <= self.disk_limits.get_min_available_bytes() => Ok(()),
             true if usage.client_total / OUTCOME_LIMIT_FACTOR <= self.get_client_quota() => Ok(()),
             _ => self.check_client_quota(usage.client_total).and(self.check_session_quota(session)),
         }

@@ -55,6 +55,10 @@ impl DiskLimits {
         self.median
     }
 
+    pub(crate) fn get_min_available_bytes(&self) -> u64 {
+        self.fullest.get_available_bytes()
+    }
+
     pub(super) fn get_majority_quota(&self) -> u64 {
         get_disk_quota(self.median)
     }

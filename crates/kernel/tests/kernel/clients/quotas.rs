@@ -153,6 +153,109 @@ fn expected_failure_of_outcomes_far_past_the_quota_on_full_disks() {
 }
 
 #[test]
+fn pending_calls_cannot_settle_far_past_the_quota_on_the_small_disk_of_a_minority() {
+    let small_disk = DiskSpace::new((1 << 30) + QUOTA_BYTES, 1 << 40);
+    let (mut client, _, responses) =
+        settle_numbered_calls(vec![small_disk, DiskSpace::default(), DiskSpace::default()]);
+    assert!(is_fulfilled(&responses[0]));
+    assert!(sum_bytes(&mut client) < 3 * QUOTA_BYTES);
+}
+
+/// Saves 30 numbered calls like those of [`settle_large_calls`], but in the session's shard, whose
+/// disks then have `spaces`. Returns a further call, and the responses to the waiting requests.
+fn settle_numbered_calls(spaces: Vec<DiskSpace>) -> (Client, (Process, Command), Vec<Response>) {
+    let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
+    let mut client = Client::with_config(1, config);
+    let (service, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 1);
+    let root = process.import_root(&mut client, component);
+    client.call_method::<()>(service.admin, SUSPEND, ());
+    start_large_promise(&mut client, &mut process, root);
+    let call = create_large_call(root, false);
+    let request_ids =
+        Vec::from_iter((0..30).map(|_| process.send_command(&mut client, None, call.clone())));
+    client.run_for(Duration::from_secs(1));
+    client.get_shard(1).kernel.set_disk_spaces(spaces);
+    client.call_method::<()>(service.admin, RESUME, ());
+    let responses = request_ids.into_iter().map(|id| client.wait_for_response(id)).collect();
+    client.run_until_idle();
+    client.audit_state();
+    (client, (process, call), responses)
+}
+
+#[test]
+fn waiting_numbered_call_far_past_the_quota_gets_an_unknown_outcome_if_a_disk_is_full() {
+    let spaces = vec![create_full_disk(), DiskSpace::default(), DiskSpace::default()];
+    let (mut client, _, responses) = settle_numbered_calls(spaces);
+    assert!(is_fulfilled(&responses[0]));
+    let Response::Settled(Err(rejection)) = &responses[29] else { panic!("it was stored") };
+    assert_eq!(rejection.reason, Reason::ResolverDropped);
+    assert!(sum_bytes(&mut client) < 3 * QUOTA_BYTES);
+}
+
+#[test]
+#[should_panic(expected = "the outcomes exceed 3 quotas")]
+fn expected_failure_of_quota_bounding_the_outcomes_of_pending_calls() {
+    let (mut client, ..) = settle_numbered_calls(vec![DiskSpace::default()]);
+    assert!(sum_bytes(&mut client) < 3 * QUOTA_BYTES, "the outcomes exceed 3 quotas");
+}
+
+#[test]
+fn numbered_commands_far_past_the_quota_are_refused_without_growth() {
+    let (mut client, (mut process, call), responses) =
+        settle_numbered_calls(vec![DiskSpace::default()]);
+    assert!(responses.iter().all(is_fulfilled), "an outcome was dropped");
+    let byte_count = sum_bytes(&mut client);
+    assert!(byte_count > 5 * QUOTA_BYTES);
+    for _ in 0..100 {
+        assert_invalid(process.run_command(&mut client, None, call.clone()), "client_quota_bytes");
+    }
+    assert_eq!(sum_bytes(&mut client), byte_count);
+
+    client.restart_leader(1);
+    let ranges = std::iter::once(0..process.next_sequence).collect();
+    process.run_operation(&mut client, SessionOperation::DiscardResults(ranges));
+    let refused_sequence = process.next_sequence - 1;
+    for response in responses {
+        let Response::Settled(Ok(value)) = response else { unreachable!() };
+        process.run_command(&mut client, None, Command::Release { names: value.slots });
+    }
+    client.run_until_idle();
+    // A delayed attempt of a refused command must not run, although there is space now.
+    let next_sequence = std::mem::replace(&mut process.next_sequence, refused_sequence);
+    let response = process.run_command(&mut client, None, call.clone());
+    process.next_sequence = next_sequence;
+    assert_eq!(response, Response::Refused(RequestError::NoStoredResult));
+    let response = process.run_command(&mut client, None, call);
+    assert!(is_fulfilled(&response), "response={response:?}");
+    client.audit_state();
+}
+
+#[test]
+fn waiting_call_gets_an_outcome_without_references_that_is_not_stored() {
+    let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
+    let mut client = Client::with_config(2, config);
+    let (service, component) = spawn_component(&mut client, 2);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 1);
+    let root = process.import_root(&mut client, component);
+    client.call_method::<()>(service.admin, SUSPEND, ());
+    let arguments = to_value("x".repeat(1000));
+    let echo =
+        Command::Call { target: root.0, method: "echo".into(), arguments, names_promise: false };
+    for _ in 0..30 {
+        process.send_command(&mut client, None, create_large_call(root, false));
+    }
+    let request_id = process.send_command(&mut client, None, echo);
+    client.run_for(Duration::from_secs(1));
+    client.get_shard(1).kernel.set_disk_spaces(vec![create_full_disk()]);
+    client.call_method::<()>(service.admin, RESUME, ());
+
+    assert!(is_fulfilled(&client.wait_for_response(request_id)));
+    let fetch = SessionOperation::Fetch(CommandId::Sequence(process.next_sequence - 1));
+    assert!(matches!(process.run_operation(&mut client, fetch), Response::Settled(Err(_))));
+}
+
+#[test]
 fn keys_of_all_sessions_count_toward_their_clients_quota_until_they_expire() {
     let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
     let mut client = Client::with_config(1, config);

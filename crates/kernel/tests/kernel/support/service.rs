@@ -25,6 +25,7 @@ pub struct Calls {
 pub fn create_service_manifest(version: u32) -> Manifest {
     let methods = [
         "add",
+        "echo",
         "fail",
         "trap",
         "spin",
@@ -120,6 +121,7 @@ fn run_method(
             return write_state(guest, object, State { total, ..state }).map(|()| to_value(total));
         }
         "create" => return create_objects(guest, from_value(&arguments)),
+        "echo" => return Ok(arguments),
         "identify" => return Ok(Value::from_slot(object)),
         "trap" => return Err(Interrupt::Trap("requested".into())),
         "spin" => (0..from_value::<u64>(&arguments)).try_for_each(|_| guest.yield_thread())?,
