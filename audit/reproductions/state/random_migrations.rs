@@ -206,9 +206,9 @@ impl Ledger {
         self.violations.extend(account.verify("context"));
         match self.pending.remove(&id) {
             None => self.violations.push(format!("handler id={id} ran twice")),
-            Some(time_us) if get_unix_time_us() + 2000 < time_us => {
-                self.violations.push(format!("timer id={id} is early_us={}", time_us - get_unix_time_us()))
-            }
+            Some(time_us) if get_unix_time_us() + 2000 < time_us => self
+                .violations
+                .push(format!("timer id={id} is early_us={}", time_us - get_unix_time_us())),
             Some(_) => {}
         }
     }
@@ -239,14 +239,21 @@ impl Ledger {
         }
     }
 
-    pub fn add(&mut self, key: u64, units: u64, id: u64, trap_end_us: u64) -> (u64, Option<String>) {
+    pub fn add(
+        &mut self,
+        key: u64,
+        units: u64,
+        id: u64,
+        trap_end_us: u64,
+    ) -> (u64, Option<String>) {
         trap_until(trap_end_us);
         if id % 5 == 0 {
             let mut account = self.queue.pop_front().unwrap();
             self.violations.extend(account.verify("queue"));
             self.queue.push_back(account);
         }
-        let add_units = |account: &mut Account| (account.add_units(units, id), account.verify("entry"));
+        let add_units =
+            |account: &mut Account| (account.add_units(units, id), account.verify("entry"));
         if id % 2 == 0 {
             return self.accounts.update(&key, add_units).unwrap();
         }
@@ -256,7 +263,13 @@ impl Ledger {
         result
     }
 
-    pub fn add_to_hold(&mut self, key: u64, units: u64, id: u64, trap_end_us: u64) -> (u64, Option<String>) {
+    pub fn add_to_hold(
+        &mut self,
+        key: u64,
+        units: u64,
+        id: u64,
+        trap_end_us: u64,
+    ) -> (u64, Option<String>) {
         trap_until(trap_end_us);
         self.holds.get(&key).unwrap().update(|hold| hold.add(units, id)).unwrap()
     }
@@ -268,7 +281,10 @@ impl Ledger {
             let account = Account::new(id, id);
             if offset % 2 == 0 {
                 self.pending.insert(&id, get_unix_time_us() + delay_ms * 1000);
-                set_timer(Duration::from_millis(delay_ms), Self::handlers().expire(id, trap_end_us, account));
+                set_timer(
+                    Duration::from_millis(delay_ms),
+                    Self::handlers().expire(id, trap_end_us, account),
+                );
             } else {
                 self.pending.insert(&id, 0);
                 let handler = Self::handlers().settle(id, trap_end_us, account);
@@ -353,8 +369,12 @@ impl Ledger {
             violations.extend(account.verify("final"));
             account.checksum
         };
-        let entries = self.accounts.iter().map(|(_, mut account)| read_account(&mut account)).collect();
-        let holds = self.holds.iter().map(|(_, hold)| hold.update(|hold| read_account(&mut hold.account)).unwrap());
+        let entries =
+            self.accounts.iter().map(|(_, mut account)| read_account(&mut account)).collect();
+        let holds = self
+            .holds
+            .iter()
+            .map(|(_, hold)| hold.update(|hold| read_account(&mut hold.account)).unwrap());
         let holds = holds.collect();
         self.queue.iter().for_each(|mut account| _ = read_account(&mut account));
         (entries, holds, violations)
