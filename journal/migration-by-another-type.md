@@ -8,10 +8,12 @@
 
 **Fix.** The SDK runs every type of that name, and fails the migration unless all yield one value without a syscall. A module of the 0.2 SDK cannot do that, but its
 layouts contain the other types, so the kernel fails the migration if one of equal name and shape has a step or a default (`layouts/shared_entries.rs`).
-A module of the 0.1 SDK shows nothing of a second type, so it must be rebuilt first.
 
 Refusing such modules at build time was rejected: it is the only way to split a value type, and migration by reading is correct.
 
 The SDK also told stored types apart by `type_name`, which is equal for two versions of one crate. The second type then escaped every check. It now uses `TypeId`.
 
-**Tests.** `state/migrate_runs_other_step`, also with `--sdk-0.2`, and `stored_types_with_equal_paths_are_distinct`.
+**Open.** A module of the 0.1 SDK shows nothing of a second type, so `migrate` still stores the wrong values unless it is rebuilt first. No fix was attempted.
+The kernel could only refuse `migrate` for the entries of every such module.
+
+**Tests.** `state/migrate_runs_other_step`, also with `--sdk-0.2`, and `stored_types_with_equal_paths_are_distinct`. Its `--sdk-0.1` is an expected failure.

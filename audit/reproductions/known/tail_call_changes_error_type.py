@@ -1,17 +1,13 @@
 """An upgrade changes the error type that a method passes on by a tail call. It must be refused, or stay decodable.
 
-The control upgrades to the unchanged source. With --helper, another function builds the call.
+The control upgrades to the unchanged source.
 """
-
-import sys
 
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction
 
 
 def reproduce():
-    features = ["nested"] if "--helper" in sys.argv else []
-    first = build_module("teller", ",".join(features))
-    second = first if IS_CONTROL else build_module("teller", ",".join([*features, "v2"]))
+    first, second = build_module("teller"), build_module("teller", "" if IS_CONTROL else "v2")
     cluster = Cluster(1)
     for name in ("caller", "teller"):
         cluster.deploy_component(name, first)

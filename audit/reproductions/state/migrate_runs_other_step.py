@@ -1,7 +1,8 @@
 """`vatwork migrate` must give each entry the value that its own type's step or default gives it, or fail.
 
 The trigger is `migrate` on two collections whose value types share a name. The control migrates by reading.
-With `--sdk-0.2` the modules are from that SDK. Otherwise `migrate` must succeed if the two steps are equal.
+With `--sdk-0.1` or `--sdk-0.2` the modules are from that SDK. Except with that of 0.2, `migrate` must succeed if the
+two steps are equal.
 """
 
 from harness import IS_CONTROL, USES_SDK_0_2, Cluster, CommandError, build_with_selected_sdk, run_reproduction

@@ -3,6 +3,7 @@
 The trigger is an upgrade that gives a pending timer's handler a receiver. In the control it had one already.
 With `--migrate` it is `vatwork migrate` of a step that sets the timer, and the control migrates by reading.
 With `--freed` the object is freed before the upgrade. With `--sdk-0.2` the modules are from that SDK.
+With `--migrate --compare` the step sets no timer, and deducts the fee unless `get_ref()` is the root.
 """
 
 import sys
@@ -22,8 +23,8 @@ def check_root_balance(cluster):
 
 
 def find_violations():
-    is_migration = "--migrate" in sys.argv
-    versions = ["v2", "v3"] if is_migration else ["v2" if IS_CONTROL else "v1", "v2"]
+    is_migration, is_comparison = "--migrate" in sys.argv, "--compare" in sys.argv
+    versions = ["v2", "v3,v4" if is_comparison else "v3"] if is_migration else ["v2" if IS_CONTROL else "v1", "v2"]
     old, new = (build_with_selected_sdk("root_replaces_running_object.rs", version) for version in versions)
     with Cluster() as cluster:
         cluster.deploy("account", old)
@@ -44,7 +45,7 @@ def find_violations():
                 print(f"migrate reports a failure: {error}")
                 assert USES_SDK_0_2 and "rebuild the module" in str(error)
         deadline_s = time.monotonic() + 20
-        while (balances := cluster.call("account", "get_balances")) == [100, 100]:
+        while (balances := cluster.call("account", "get_balances")) == [100, 100] and not is_comparison:
             assert time.monotonic() < deadline_s, "the timer ran before the upgrade"
             time.sleep(0.2)
     return [] if balances == [100, 95] else [f"the root and its subaccount have {balances=}, expected=[100, 95]"]

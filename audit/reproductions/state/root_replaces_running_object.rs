@@ -1,4 +1,5 @@
 //! The root and its subaccount have one kind. v2 gives the timer a receiver. v3 has a step that starts a timer.
+//! v4, with v3, has a step that deducts the fee itself.
 use std::time::Duration;
 
 use vatwork_sdk::prelude::*;
@@ -20,6 +21,10 @@ pub struct Account {
 #[cfg(feature = "v3")]
 impl From<AccountV1> for Account {
     fn from(AccountV1 { balance, subaccount }: AccountV1) -> Self {
+        if cfg!(feature = "v4") {
+            let fee = if Self::get_ref() == Self::get_root() { 0 } else { 5 };
+            return Self { balance: balance - fee, subaccount };
+        }
         if subaccount.is_none() {
             set_timer(Duration::ZERO, Self::handlers().charge_fee(5));
         }

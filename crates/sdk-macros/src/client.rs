@@ -83,38 +83,11 @@ pub fn generate_client_methods(client: &Ident, functions: &[Function]) -> TokenS
             |arguments| quote_spanned!(span.resolved_at(Span::call_site())=> ::vatwork_sdk::Call::new(self.0, #wire_name, &#arguments)),
         ))
     });
-    let errors = functions.iter().filter(|function| matches!(function.role, Role::Method { .. }));
-    let errors = errors.map(|method| {
-        let (conditions, wire_name) = (&method.conditions, method.get_wire_name());
-        let error = generate_error_layout(method);
-        quote!(#conditions #wire_name => #error,)
-    });
     quote! {
         #(#structs)*
 
         impl #client { #(#methods)* }
-
-        impl ::vatwork_sdk::private::Client for #client {
-            #[allow(clippy::match_single_binding)]
-            fn find_error_layout(method: &str) -> ::vatwork_sdk::private::ErrorLayout {
-                match method {
-                    #(#errors)*
-                    _ => ::vatwork_sdk::private::ErrorLayout::Absent,
-                }
-            }
-        }
     }
-}
-
-/// The `ErrorLayout` of the error in the return type of `method`.
-pub fn generate_error_layout(method: &Function) -> TokenStream {
-    let return_type = &method.return_type;
-    let error =
-        quote_spanned!(return_type.span()=> <#return_type as ::vatwork_sdk::MethodResult>::Error);
-    quote!({
-        use ::vatwork_sdk::private::{DescribeDataError as _, DescribeOtherError as _};
-        (&::vatwork_sdk::private::ErrorType::<#error>(::std::marker::PhantomData)).get_error_layout()
-    })
 }
 
 /// The type that a caller of `method` receives.

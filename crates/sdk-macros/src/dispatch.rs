@@ -5,7 +5,7 @@ use quote::{quote, quote_spanned};
 use syn::{Ident, spanned::Spanned};
 
 use crate::{
-    client::{generate_error_layout, generate_output_type},
+    client::generate_output_type,
     function::{Function, Role},
 };
 
@@ -38,10 +38,8 @@ pub fn generate_method_entry(object_type: &Ident, method: &Function) -> Option<T
     let (wire_name, struct_name) = (method.get_wire_name(), method.get_struct_name());
     let (output, invocation) =
         (generate_output_type(method), generate_invocation(object_type, method));
-    let mut error = generate_error_layout(method);
-    if let Some((list_errors, _)) = &method.callee_errors {
-        error = quote!(#error.add_callees(&#object_type::#list_errors()));
-    }
+    let error =
+        quote_spanned!(return_type.span()=> <#return_type as ::vatwork_sdk::MethodResult>::Error);
     Some(quote! {
         #conditions
         ::vatwork_sdk::private::MethodEntry {
@@ -51,7 +49,11 @@ pub fn generate_method_entry(object_type: &Ident, method: &Function) -> Option<T
             describe_result: <#output as ::vatwork_sdk::Data>::describe_type,
             parameters_layout: <#struct_name as ::vatwork_sdk::private::Layout>::describe_layout,
             result_layout: <#output as ::vatwork_sdk::private::Layout>::describe_layout,
-            error_layout: |collector| #error.describe(collector),
+            error_layout: |collector| {
+                use ::vatwork_sdk::private::{DescribeDataError as _, DescribeOtherError as _};
+                (&::vatwork_sdk::private::ErrorType::<#error>(::std::marker::PhantomData))
+                    .describe_error(collector)
+            },
             invoke: |object, record, arguments| {
                 let arguments: #struct_name = ::vatwork_sdk::private::decode_arguments(arguments)?;
                 ::vatwork_sdk::private::run_method::<#object_type, #return_type>(

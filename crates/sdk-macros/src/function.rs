@@ -60,8 +60,6 @@ pub struct Function {
     /// The type of a handler's last parameter; otherwise `()`.
     pub input_type: Type,
     pub return_type: Type,
-    /// See [`crate::tail_calls::generate_callee_errors`].
-    pub callee_errors: Option<(Ident, TokenStream)>,
 }
 
 impl Function {
@@ -97,7 +95,6 @@ impl Function {
             access: parse_receiver(role, signature)?,
             parameters: inputs.into_iter().map(parse_parameter).collect::<Result<_>>()?,
             input_type,
-            callee_errors: None,
             return_type: match &signature.output {
                 ReturnType::Default => unit_type,
                 ReturnType::Type(_, return_type) => (**return_type).clone(),

@@ -10,7 +10,6 @@ mod layout;
 mod object;
 mod serde_options;
 mod structure;
-mod tail_calls;
 mod unknown_fields;
 mod versioning;
 

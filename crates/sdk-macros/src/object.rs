@@ -11,7 +11,6 @@ use crate::{
     client::{generate_client_methods, generate_reference_type},
     dispatch,
     function::{Function, Role},
-    tail_calls::generate_callee_errors,
 };
 
 /// Emits the author's block even after an error, so that the error is the only one reported.
@@ -74,11 +73,6 @@ impl ObjectDefinition {
         let migrations = self.iter_handlers().map(dispatch::generate_context_migration);
         let root_impl = dispatch::generate_root_impl(object_type, functions);
         let kind = self.generate_kind();
-        let callee_errors = functions.iter().filter_map(|function| {
-            let (conditions, (_, definition)) =
-                (&function.conditions, function.callee_errors.as_ref()?);
-            Some(quote!(#conditions impl #object_type { #definition }))
-        });
         let errors = self.function_errors.iter().map(Error::to_compile_error);
         quote! {
             #(#errors)*
@@ -92,7 +86,6 @@ impl ObjectDefinition {
                 #client_methods
                 #(#migrations)*
                 #root_impl
-                #(#callee_errors)*
 
                 impl #handlers { #(#builders)* }
 
@@ -159,12 +152,7 @@ fn parse_functions(block: &ItemImpl, object_type: &Ident) -> (Vec<Function>, Vec
             let mut signature = item.sig.clone();
             SelfReplacer(object_type).visit_signature_mut(&mut signature);
             match Function::parse(&item.attrs, &signature) {
-                Ok(mut function) => {
-                    if matches!(function.role, Role::Method { .. }) {
-                        function.callee_errors = generate_callee_errors(item);
-                    }
-                    functions.push(function);
-                }
+                Ok(function) => functions.push(function),
                 Err(error) => errors.push(error),
             }
         }

@@ -31,7 +31,6 @@ mod collections;
 mod data;
 mod environment;
 mod error;
-mod error_layout;
 mod handler;
 mod layout;
 mod name;
@@ -98,10 +97,10 @@ pub mod private {
     pub use vatwork_sdk_macros::Data as DeriveData;
 
     pub use crate::{
-        error_layout::*,
         layout::*,
         object::{find_running_object, start_root},
         record::Stored,
+        reply::{DescribeDataError, DescribeOtherError, ErrorType},
         runtime::{component::*, dispatch::*},
         unknown_fields::{deserialize_struct, should_omit_fields},
     };

@@ -1,11 +1,15 @@
 //! What a method can return.
 
-use std::{convert::Infallible, marker::PhantomData};
+use std::{any::TypeId, convert::Infallible, marker::PhantomData};
 
-use vatwork_abi::{Syscall, Value};
+use vatwork_abi::{
+    Syscall, Value,
+    layout::{Type, TypeIndex},
+};
 
 use crate::{
-    Data, Error, PlainData, Promise, Resolver, Result, record::encode, runtime::host::request_name,
+    Data, Error, PlainData, Promise, Rejection, Resolver, Result, layout::LayoutCollector,
+    record::encode, runtime::host::request_name,
 };
 
 /// A method's result of type `T`, which may be decided later or by another component.
@@ -84,5 +88,34 @@ impl<R: MethodResult, E: Into<Error>> MethodResult for Result<R, E> {
 
     fn into_value(self) -> Result<Value> {
         self.map_err(Into::into)?.into_value()
+    }
+}
+
+/// Describes a method's error type `E`, which need not be [`Data`]. Method resolution on
+/// `&ErrorType<E>` prefers [`DescribeDataError`], and takes another reference for the other trait.
+pub struct ErrorType<E>(pub PhantomData<E>);
+
+pub trait DescribeDataError {
+    fn describe_error(&self, collector: &mut LayoutCollector) -> Option<TypeIndex>;
+}
+
+impl<E: Data> DescribeDataError for ErrorType<E> {
+    fn describe_error(&self, collector: &mut LayoutCollector) -> Option<TypeIndex> {
+        // A rejection becomes the cause of an error, and not its value.
+        Some(match TypeId::of::<E>() == TypeId::of::<Rejection>() {
+            true => collector.add_scalar(Type::ANY_VALUE),
+            false => E::describe_layout(collector),
+        })
+    }
+}
+
+pub trait DescribeOtherError {
+    fn describe_error(&self, collector: &mut LayoutCollector) -> Option<TypeIndex>;
+}
+
+impl<E: 'static> DescribeOtherError for &ErrorType<E> {
+    fn describe_error(&self, collector: &mut LayoutCollector) -> Option<TypeIndex> {
+        let is_infallible = TypeId::of::<E>() == TypeId::of::<Infallible>();
+        (!is_infallible).then(|| collector.add_scalar(Type::ANY_VALUE))
     }
 }

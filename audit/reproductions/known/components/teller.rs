@@ -1,4 +1,4 @@
-//! Version 2 makes its tail call to a method with another error type.
+//! Version 2 makes its tail call to a method with another error type. With `outcome`, `withdraw_funds` declares the first.
 
 use vatwork_sdk::prelude::*;
 
@@ -21,21 +21,16 @@ impl Teller {
         Err("declined".into())
     }
 
-    #[cfg(feature = "nested")]
-    pub fn withdraw_funds(&self) -> Reply<()> {
-        self.select_debit().tail_call()
-    }
-
-    #[cfg(feature = "nested")]
-    fn select_debit(&self) -> Call<()> {
+    #[cfg(feature = "outcome")]
+    pub fn withdraw_funds(&self) -> Result<Reply<()>, Shortfall> {
         if cfg!(feature = "v2") {
-            Self::get_ref().debit_card()
+            Ok(Self::get_ref().debit_card().tail_call())
         } else {
-            Self::get_ref().debit_account()
+            Ok(Self::get_ref().debit_account().tail_call())
         }
     }
 
-    #[cfg(not(feature = "nested"))]
+    #[cfg(not(feature = "outcome"))]
     pub fn withdraw_funds(&self) -> Reply<()> {
         if cfg!(feature = "v2") {
             Self::get_ref().debit_card().tail_call()

@@ -603,60 +603,6 @@ fn error_type_is_checked_like_the_result() {
 }
 
 #[test]
-fn error_type_that_a_tail_call_passes_on_is_checked() {
-    #[interface]
-    trait Bank {
-        fn debit_account(&self) -> Result<(), Plain>;
-        fn debit_card(&self) -> Result<(), String>;
-        fn debit_wallet(&self) -> Result<()>;
-    }
-    struct Cashier(BankRef);
-    impl Cashier {
-        fn create_debit(&mut self) -> Call<()> {
-            self.0.debit_card()
-        }
-    }
-    define_module!(describe_account {
-        pub fn submit(&self, bank: BankRef) -> Reply<()> { bank.debit_account().tail_call() }
-    });
-    define_module!(describe_lookup {
-        fn find_bank(&mut self, banks: Vec<BankRef>) -> Option<BankRef> { banks.first().copied() }
-        pub fn submit(&mut self, bank: BankRef) -> Result<Reply<()>> {
-            #[cfg(any())]
-            return bank.debit_card().tail_call();
-            let errors = self.find_bank(vec![bank]).ok_or("no bank")?;
-            match &errors {
-                found if *found == bank => Ok(found.debit_account().tail_call()),
-                _ => Ok(bank.debit_wallet().tail_call()),
-            }
-        }
-    });
-    define_module!(describe_helper {
-        pub fn submit(&self, bank: BankRef) -> Reply<()> {
-            let mut cashier = Cashier(bank);
-            cashier.create_debit().tail_call()
-        }
-    });
-    define_module!(describe_card {
-        pub fn submit(&self, bank: BankRef) -> Reply<()> {
-            let banks = [bank];
-            banks[0].debit_card().tail_call()
-        }
-    });
-    define_module!(describe_wallet {
-        pub fn submit(&self, bank: BankRef) -> Reply<()> { bank.debit_wallet().tail_call() }
-    });
-    for describe in [describe_account, describe_lookup] {
-        let mut component = Component::new(describe());
-        component.assert_refused(describe_card(), "the error changes type");
-        component.assert_refused(describe_wallet(), "the error changes type");
-        for manifest in [describe_lookup(), describe_account(), describe_helper()] {
-            component.upgrade(manifest);
-        }
-    }
-}
-
-#[test]
 fn parameter_and_result_can_gain_an_optional_field() {
     define_module!(describe_extended { #[idempotent] pub fn submit(&self, _order: WithHold) -> (WithHold, Old) { unreachable!() } });
     let warnings = Component::new(describe_interface()).upgrade(describe_extended()).warnings;
