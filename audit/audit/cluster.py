@@ -169,6 +169,12 @@ class Cluster:
         self.proxy.stdin.write(json.dumps(list(directions)) + "\n")
         self.proxy.stdin.flush()
 
+    def set_link_delay(self, delay_s: float) -> None:
+        """Delays each direction between all nodes."""
+        assert self.proxy and self.proxy.stdin, "the cluster needs has_proxy=True"
+        self.proxy.stdin.write(f"{delay_s}\n")
+        self.proxy.stdin.flush()
+
     async def run_command(self, *arguments: object) -> CommandResult:
         process = await asyncio.create_subprocess_exec(
             self.binary,

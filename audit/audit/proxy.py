@@ -1,9 +1,11 @@
 """TCP proxies in front of the peer ports. They run in their own process.
 
-Each line of standard input is the JSON list of blocked `[sender, receiver]` directions.
+Each line of standard input is the JSON list of blocked `[sender, receiver]` directions, or a number: the
+delay in seconds of all further bytes.
 """
 
 import asyncio
+import collections
 import contextlib
 import functools
 import json
@@ -16,6 +18,7 @@ HANDSHAKE_BYTES = 25  # Its last four bytes are the sender's node ID.
 class PartitionProxy:
     def __init__(self) -> None:
         self.blocked_directions: set[tuple[int, int]] = set()
+        self.delay_s = 0.0
         self.truncated_streams: list[tuple[tuple[int, int], StreamWriter]] = []
 
     def set_blocked_directions(self, directions: set[tuple[int, int]]) -> None:
@@ -29,12 +32,15 @@ class PartitionProxy:
     async def copy_bytes(
         self, direction: tuple[int, int], reader: StreamReader, writer: StreamWriter, data: bytes = b""
     ) -> None:
-        is_truncated = False
+        is_truncated, delayed_chunks = False, collections.deque[bytes]()
         while data := data or await reader.read(1 << 18):
             if direction in self.blocked_directions and not is_truncated:
                 is_truncated = True
                 self.truncated_streams.append((direction, writer))
-            if not is_truncated:
+            if not is_truncated and (self.delay_s or delayed_chunks):
+                delayed_chunks.append(data)
+                asyncio.get_running_loop().call_later(self.delay_s, lambda: writer.write(delayed_chunks.popleft()))
+            elif not is_truncated:
                 writer.write(data)
                 await writer.drain()
             data = b""
@@ -69,7 +75,10 @@ async def serve_proxies(subnet: str, node_count: int, proxy_port: int, target_po
         await asyncio.start_server(accept_connection, host, proxy_port)
     print("ready", flush=True)
     while line := await asyncio.to_thread(sys.stdin.readline):
-        proxy.set_blocked_directions({tuple(direction) for direction in json.loads(line)})
+        if isinstance(command := json.loads(line), list):
+            proxy.set_blocked_directions({tuple(direction) for direction in command})
+        else:
+            proxy.delay_s = command
 
 
 if __name__ == "__main__":

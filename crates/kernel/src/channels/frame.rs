@@ -182,6 +182,8 @@ pub struct Signals {
     pub early_reports: Vec<(u64, BacklogReport)>,
     pub poll_query: Option<PollQuery>,
     pub poll_answer: Option<PollAnswer>,
+    /// The receiver's `propagating_deciders` that have terminated, and whose poll is complete.
+    pub polled_deciders: Vec<HolderId>,
 }
 
 impl Frame<Bytes> {

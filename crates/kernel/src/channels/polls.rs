@@ -6,7 +6,8 @@
 //!
 //! A *poll* ends once each channel has arrived up to its end, or after [`POLL_TIMEOUT_US`]. All waiting
 //! components share one poll. Any poll releases its timers. A termination needs a *complete* one, which has omitted
-//! no shard and no channel, so it repeats the poll without a time limit. This state is volatile.
+//! no shard and no channel, so it repeats the poll without a time limit. Each round of such a poll has a timeout
+//! of its own. This state is volatile.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -165,6 +166,14 @@ impl Kernel {
         has_peers
     }
 
+    /// Moves `component` from the current poll, if it is in that, to the next one.
+    pub(crate) fn restart_complete_poll(&mut self, component: HolderId) {
+        let Polls { current, terminations, .. } = &mut self.channels.polls;
+        if current.as_mut().is_some_and(|poll| poll.terminations.remove(&component)) {
+            terminations.insert(component);
+        }
+    }
+
     /// A follower or a message depends on a subscription to `peer`, so a complete poll has to follow that. A
     /// watcher needs no poll, because its own shard holds its proofs.
     pub(crate) fn record_relayed_subscription(&mut self, peer: ShardId) {
@@ -264,6 +273,9 @@ impl Kernel {
             polls.unresponsive_peers.extend(poll.awaited_peers.keys());
         }
         poll.is_complete &= poll.awaited_peers.is_empty();
+        if poll.is_complete && !poll.terminations.is_empty() {
+            poll.expiry_time_us = now_us + POLL_TIMEOUT_US;
+        }
         poll.id.round += 1;
         poll.awaited_peers = std::mem::take(&mut poll.next_round);
         poll.awaited_peers
@@ -290,9 +302,10 @@ impl Kernel {
     /// answered before they arrived.
     fn list_promise_items(&self, id: PollId) -> PromiseItems {
         let (now, timeout) = (self.now.monotonic, Duration::from_micros(POLL_TIMEOUT_US));
+        let max_poll_age = timeout * (u32::from(id.round) + 1);
         let mut items = PromiseItems::default();
         for (peer, link) in &self.channels.links {
-            match link.find_promise_item_end(id.round > 0, now, timeout) {
+            match link.find_promise_item_end(id.round > 0, now, max_poll_age) {
                 _ if link.is_stalled(now, timeout) => {
                     items.has_stalled_channel |= link.has_unacknowledged_forwarded_items()
                 }

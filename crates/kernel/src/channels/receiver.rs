@@ -29,6 +29,7 @@ impl Kernel {
         if channel.is_some_and(|channel| frame.next_inbound_sequence >= channel.outbox.start) {
             self.receive_propagating_deciders(peer, frame.propagating_deciders);
         }
+        self.receive_polled_deciders(peer, &frame.signals.polled_deciders);
         if frame.signals.has_deferred_segments {
             self.channels.get_link_mut(peer).record_progress();
         }

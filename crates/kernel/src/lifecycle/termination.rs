@@ -1,8 +1,8 @@
 //! Ends a component. Its proof exists only once everything that it sent is saved in the receiving
 //! shards, and its results have [reached their waiters](crate::promises::propagation).
 //! It may also wait for a complete poll. That brings each delayed subscription to its promise's shard, which
-//! [passes the result on](Kernel::handle_subscribe) for the component. It also brings the outcome of another
-//! shard's promise to the component's messages for it.
+//! [passes the result on](Kernel::handle_subscribe) for the component. It also brings the outcome of each
+//! promise that another shard has resolved to the component's messages for it.
 //! Until then its monitors stay pending and its inbox is held.
 //!
 //! The proof does not wait for messages whose target promise is unresolved, because that promise
@@ -87,7 +87,23 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn require_termination_poll(&mut self, component: HolderId) {
+    /// A message of `sender` begins to wait for a promise. Another shard may have resolved that, even if it is
+    /// a promise of this shard. So each link of a chain needs a poll that begins after the message has reached it.
+    pub(crate) fn record_waiting_message(&mut self, Sender { shard, holder }: Sender) {
+        if shard != self.shard || holder.is_session {
+            return;
+        }
+        match self.store.find_component(holder).map(|row| &row.status) {
+            None | Some(Status::Terminated { has_proof: true, .. }) => {}
+            Some(Status::Terminated { has_proof: false, .. }) => {
+                self.require_termination_poll(holder);
+                self.restart_complete_poll(holder);
+            }
+            Some(_) => self.require_termination_poll(holder),
+        }
+    }
+
+    fn require_termination_poll(&mut self, component: HolderId) {
         if self.store.get(DeciderKey(component)).is_none() {
             self.store.insert(DeciderKey(component), ());
         }
@@ -96,6 +112,13 @@ impl Kernel {
     /// Returns whether the proof of `component` still needs a poll that began after its termination.
     fn await_termination_poll(&mut self, component: HolderId) -> bool {
         self.store.get(DeciderKey(component)).is_some() && self.request_complete_poll(component)
+    }
+
+    /// Whether `decider` is a terminated component that needs no further poll.
+    pub(crate) fn is_termination_polled(&mut self, decider: HolderId) -> bool {
+        let row = self.store.find_component(decider);
+        row.is_some_and(|row| matches!(row.status, Status::Terminated { .. }))
+            && self.store.get(DeciderKey(decider)).is_none()
     }
 
     pub(crate) fn finish_termination_poll(&mut self, component: HolderId) {

@@ -89,14 +89,7 @@ impl Kernel {
         let row = self.store.get_promise(promise);
         // A rejection is copied for each message, so it needs the budget of the settlement queue.
         if !matches!(row.outcome, Some(Ok(_))) {
-            let Sender { shard, holder } = message.sender;
-            if promise.shard != self.shard
-                && shard == self.shard
-                && !holder.is_session
-                && self.store.get_live_incarnation(holder).is_some()
-            {
-                self.require_termination_poll(holder);
-            }
+            self.record_waiting_message(message.sender);
             self.append_message(promise, message);
             return self.request_outcome(promise, true);
         }

@@ -221,11 +221,13 @@ impl Kernel {
         }
     }
 
-    /// The proof of a settled promise's decider waits for the answer, as for a subscription that came in time.
+    /// The proof of a settled promise's decider waits for the answer, as for a subscription that came in time,
+    /// unless its termination's poll is complete. Otherwise steady subscriptions would withhold it.
     pub(crate) fn handle_subscribe(&mut self, source: ShardId, promise: PromiseId) {
         let kernel = Sender { shard: self.shard, holder: HolderId::KERNEL };
         let decider = self.find_origin(promise).and_then(|origin| origin.decider);
-        self.run_for_decider(decider.map_or(kernel, Sender::from), |kernel| {
+        let decider = decider.map(Sender::from).filter(|decider| !self.is_decider_polled(*decider));
+        self.run_for_decider(decider.unwrap_or(kernel), |kernel| {
             kernel.add_subscriber(promise, Subscriber::Shard(source));
         });
     }

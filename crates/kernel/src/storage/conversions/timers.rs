@@ -1,17 +1,40 @@
-//! Format version 2 kept timers among the alarms of sessions, and did not store their order in an inbox.
+//! Format version 2 kept timers among the alarms of sessions, and did not store their order in an inbox. It
+//! did not index the results that back off either.
 
 use vatwork_types::state::Overlay;
 
 use crate::storage::{
     Key, decode, encode,
-    rows::{Lane, LaneBounds},
-    schema::{AlarmKey, LaneKey, TimerKey, TimerPrerequisiteKey},
+    rows::{Lane, LaneBounds, Promise, Subscription, Watcher},
+    schema::{
+        AlarmKey, DelayedResultKey, LaneKey, PromiseKey, TimerKey, TimerPrerequisiteKey, WatcherKey,
+    },
 };
 
 pub fn move_timer(state: &mut Overlay, key: &[u8], value: &[u8]) {
     if let AlarmKey(false, time_us, component, name) = AlarmKey::from_bytes(key) {
         state.put(&TimerKey(component, time_us, name).to_bytes(), value);
         state.delete(key);
+        index_delayed_result(state, WatcherKey(component, name), time_us);
+    }
+}
+
+/// Adds a row to `delayed_results` if the alarm at `time_us` ends the back-off of a result or an error.
+fn index_delayed_result(
+    state: &mut Overlay,
+    key @ WatcherKey(component, name): WatcherKey,
+    time_us: u64,
+) {
+    let watcher = state.get(&key.to_bytes()).map(|row| decode::<Watcher>(&row));
+    let Some(watcher) = watcher.filter(|watcher| watcher.alarm_time_us == Some(time_us)) else {
+        return;
+    };
+    let results = watcher.subscriptions.iter().filter_map(|&Subscription { promise, .. }| {
+        let row = decode::<Promise>(&state.get(&PromiseKey(promise).to_bytes())?);
+        row.find_origin(promise).map(|_| matches!(row.outcome, Some(Ok(_))))
+    });
+    if let Some(has_result) = results.max() {
+        state.put(&DelayedResultKey(component, name).to_bytes(), encode(&has_result));
     }
 }
 
