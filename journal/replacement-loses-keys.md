@@ -6,4 +6,4 @@
 - **Fix:** Each session that can be opened by a key stays as an ended one, with its keyed results. An outcome that was pending, or needs references or a shared body, becomes `ResolverDropped`. These tables are edited in place, so an interrupted replacement keeps them too.
 - **Tests:** `operator/replacement_loses_keys`, also with `--cli` and `--http`, and `key_holds_after_a_replacement_that_is_interrupted_after_any_step`.
 - **Cost:** The command holds an entry for each session and each changed result in memory.
-- **Limit:** A key that only the lost commits had is forgotten, as by any [forced survivor](lost-shards.md#what-remains). The keys of sessionless HTTP calls go with their lost components.
+- **Limit:** A key that only the lost commits had is forgotten, as by any [forced survivor](lost-shards.md#what-remains). The keys of sessionless HTTP calls [needed another fix](replacement-loses-sessionless-keys.md).

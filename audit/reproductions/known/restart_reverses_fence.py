@@ -22,7 +22,7 @@ def reproduce() -> tuple[bool, str]:
         return (cluster.get_status() or {"shards": [{}] * (SHARD + 1)})["shards"][SHARD]
 
     def count_fenced_replicas() -> int:
-        return sum("is fenced" in reason for reason in get_shard().get("waiting_for", []))
+        return sum("is fenced" in warning for warning in (cluster.get_status() or {}).get("warnings", []))
 
     def has_replaced_survivor() -> bool:
         shard = get_shard()
@@ -56,7 +56,9 @@ def reproduce() -> tuple[bool, str]:
     for node in cluster.nodes:
         lines = cluster.get_log_path(node).read_text().splitlines(True)
         print(f"{node=}", *(line for line in lines if "diverged" in line or "deleting" in line))
-    return totals != list(range(1, len(totals) + 1)), f"sequential increments returned {totals=}"
+    fenced_count = count_fenced_replicas()
+    is_correct = totals == list(range(1, len(totals) + 1)) and fenced_count == len(old_voters)
+    return not is_correct, f"sequential increments returned {totals=}, and status names {fenced_count=}"
 
 
 run_reproduction(reproduce)

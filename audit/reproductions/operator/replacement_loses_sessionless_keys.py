@@ -52,7 +52,9 @@ def run_scenario():
     time.sleep(1)
     is_denied = results[1][1].get("error", {}).get("outcome_unknown") is False
     has_run_again = "payment" in cluster.call_method("teller", "get_log")
-    return not is_denied and not has_run_again, f"{is_denied=} {has_run_again=} {results=}"
+    results.append(cluster.send_http("/v1/components/teller/results/invoice-17", method="GET"))
+    has_outcome = results[-1] == results[0]
+    return not is_denied and not has_run_again and has_outcome, f"{is_denied=} {has_run_again=} {results=}"
 
 
 run_reproduction(run_scenario)

@@ -37,6 +37,9 @@ async def run_scenario() -> str:
             return await has_exited() or usage.used > usage.total / 2
 
         if not await wait_until(has_filled_disk, 120):
+            half_count = len(free_bytes) // 2
+            if min(free_bytes[half_count:]) >= min(free_bytes[:half_count]):
+                raise PromiseViolation("the writers have stalled: disk usage reached no new maximum in 60 s")
             raise RuntimeError("missed trigger: the disk is less than half full")
         if await wait_until(has_exited, OBSERVATION_DURATION_S):
             raise PromiseViolation(f"the node exited: {cluster.get_log_path(1).read_text()[-300:]!r}")

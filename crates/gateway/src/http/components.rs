@@ -5,16 +5,12 @@ use serde_json::json;
 use tokio::time::Instant;
 use vatwork_abi::Value;
 use vatwork_client::{Client, Error};
-use vatwork_types::{
-    overload::Cause,
-    request::RequestError,
-    session::{CommandId, RequestOptions},
-};
+use vatwork_types::{overload::Cause, request::RequestError, session::RequestOptions};
 
 use super::{
     message::{ApiResult, Head, JsonText, build_invocation},
     submitted_command::SubmittedCommand,
-    targets::{KEY_RETENTION, Target, import_keyed_root},
+    targets::{KEY_RETENTION, Target, join_keyed_session},
 };
 use crate::{http::ApiError, local_client::LocalClient};
 
@@ -56,8 +52,10 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     }
     let may_be_saved = unknown_outcome.is_some();
     let submission = async {
-        let target = Box::pin(targets.resolve_target(client, &name)).await;
-        let target = target.map_err(|error| invocation.convert_preparation_error(error))?;
+        let component = Box::pin(client.resolve_name(&name)).await;
+        let component = component.map_err(|error| invocation.convert_preparation_error(error))?;
+        let target = Box::pin(targets.get_or_open_target(client, &name, component)).await;
+        let target = target.map_err(|error| invocation.convert_import_error(error))?;
         // The key makes a repetition safe only on the same component.
         if let Some((_, error)) =
             unknown_outcome.filter(|(component, _)| *component != target.component)
@@ -100,6 +98,16 @@ impl Invocation<'_> {
                 RequestError::ShardLost { message }.into()
             }
             error => error,
+        }
+    }
+
+    /// A named component without a row may have run this key before its shard was replaced.
+    fn convert_import_error(&self, error: Error) -> ApiError {
+        match error {
+            Error::Refused(RequestError::NotFound { .. }) if self.key.is_some() => {
+                ApiError::from(error).with_unknown_outcome(true)
+            }
+            error => self.convert_preparation_error(error).into(),
         }
     }
 
@@ -166,10 +174,9 @@ pub(super) async fn fetch_result(Head(context, (name, key)): Head<(String, Strin
     context.caller.check_name(&name)?;
     let LocalClient { client, targets, .. } = context.get_local_client().await?;
     let target = targets.get_verified_target(client, &name).await?;
-    let root = match target.find_predecessor(client, &key).await? {
-        Some(predecessor) => &import_keyed_root(client, predecessor).await?,
-        None => target.get_keyed_root(client).await?,
+    let session = match target.find_predecessor(client, &key).await? {
+        Some(predecessor) => join_keyed_session(client, predecessor).await?,
+        None => target.get_keyed_root(client).await?.get_session().clone(),
     };
-    let pending = root.get_session().fetch_raw_outcome(CommandId::Key(key));
-    SubmittedCommand::new(root, true, pending, None).render_result(client).await
+    SubmittedCommand::fetch_outcome(session, key).render_result(client).await
 }

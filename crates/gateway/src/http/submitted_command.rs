@@ -2,8 +2,8 @@
 
 use tokio::sync::OwnedSemaphorePermit;
 use vatwork_abi::{LocalName, NameKind, Outcome};
-use vatwork_client::{Client, Pending, Reference, Result};
-use vatwork_types::TraceId;
+use vatwork_client::{Client, Pending, Reference, Result, Session};
+use vatwork_types::{TraceId, session::CommandId};
 
 use super::message::{ApiResult, render_outcome};
 
@@ -14,8 +14,10 @@ const RELEASED_REFERENCE: &str = "released";
 pub(super) struct SubmittedCommand(Option<UnfinishedCommand>);
 
 struct UnfinishedCommand {
-    root: Reference,
-    /// Whether `root` is in the session that all nodes share, which holds no name of an outcome.
+    session: Session,
+    /// `None` for a fetch.
+    root: Option<Reference>,
+    /// Whether `session` is the one that all nodes share, which holds no name of an outcome.
     is_keyed: bool,
     pending: Pending<Outcome>,
     /// Held until the command is saved.
@@ -29,7 +31,14 @@ impl SubmittedCommand {
         pending: Pending<Outcome>,
         permit: Option<OwnedSemaphorePermit>,
     ) -> Self {
-        Self(Some(UnfinishedCommand { root: root.clone(), is_keyed, pending, permit }))
+        let (session, root) = (root.get_session().clone(), Some(root.clone()));
+        Self(Some(UnfinishedCommand { session, root, is_keyed, pending, permit }))
+    }
+
+    /// Needs no root, so it also works after the component was lost with its shard.
+    pub fn fetch_outcome(session: Session, key: String) -> Self {
+        let pending = session.fetch_raw_outcome(CommandId::Key(key));
+        Self(Some(UnfinishedCommand { session, root: None, is_keyed: true, pending, permit: None }))
     }
 
     pub async fn wait_for_ack(&mut self) -> Result<()> {
@@ -40,7 +49,7 @@ impl SubmittedCommand {
         let outcome = (&mut self.0.as_mut().expect("the command is unfinished").pending).await;
         let command = self.0.take().expect("the command is unfinished");
         let outcome = outcome?;
-        let session = command.root.get_session().get_id();
+        let session = command.session.get_id();
         let upgraded_component = client.identify_upgrade(session, &outcome).await;
         let outcome = command.release_names(outcome).await?;
         // A fetch has no trace ID.
@@ -64,11 +73,13 @@ impl UnfinishedCommand {
     }
 
     async fn release_names(&self, outcome: Outcome) -> Result<Outcome<&'static str>> {
-        let (session, root_name) = (self.root.get_session(), self.root.get_name());
+        let (session, root_name) = (&self.session, self.root.as_ref().map(Reference::get_name));
         let mut names = Vec::new();
         let mut collect_name = |name: LocalName| {
             // A component's name keeps nothing alive, and a concurrent request may be identifying it.
-            names.extend((name != root_name && name.kind != NameKind::Component).then_some(name));
+            names.extend(
+                (Some(name) != root_name && name.kind != NameKind::Component).then_some(name),
+            );
             Result::Ok(RELEASED_REFERENCE)
         };
         let outcome = match outcome {

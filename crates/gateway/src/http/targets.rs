@@ -83,13 +83,16 @@ impl Targets {
                 result => return result.map(|()| target),
             }
         }
-        self.resolve_target(client, name).await
+        self.get_or_open_target(client, name, client.resolve_name(name).await?).await
     }
 
-    /// Returns a target that `name` had during this call.
-    pub(super) async fn resolve_target(&self, client: &Client, name: &str) -> Result<Arc<Target>> {
-        // Resolving first keeps unknown names out of the map.
-        let component = client.resolve_name(name).await?;
+    /// `name` must have resolved to `component`, which keeps unknown names out of the map.
+    pub(super) async fn get_or_open_target(
+        &self,
+        client: &Client,
+        name: &str,
+        component: ComponentId,
+    ) -> Result<Arc<Target>> {
         loop {
             let cell = self.0.lock().targets.entry(name.to_owned()).or_default().clone();
             let target = cell.get_or_try_init(|| self.open_target(client, name, component)).await?;
@@ -195,9 +198,13 @@ impl Target {
     }
 
     pub async fn get_keyed_root(&self, client: &Client) -> Result<&Reference> {
-        self.keyed_root
-            .get_or_try_init(|| Box::pin(import_keyed_root(client, self.component)))
-            .await
+        let import_root = || {
+            Box::pin(async move {
+                let session = join_keyed_session(client, self.component).await?;
+                session.import(Capability::Root(self.component)).await
+            })
+        };
+        self.keyed_root.get_or_try_init(import_root).await
     }
 
     /// The earlier component of the name to which this client has sent a request with `key`.
@@ -210,11 +217,8 @@ impl Target {
     }
 }
 
-/// Imports into the session that all nodes share, which stores results under their keys.
-pub(super) async fn import_keyed_root(
-    client: &Client,
-    component: ComponentId,
-) -> Result<Reference> {
+/// Joins the session that all nodes share, which stores results under their keys.
+pub(super) async fn join_keyed_session(client: &Client, component: ComponentId) -> Result<Session> {
     let options = SessionOptions {
         shard: Some(component.shard),
         key: Some(format_sessionless_key(component)),
@@ -222,5 +226,5 @@ pub(super) async fn import_keyed_root(
         cleanup: Cleanup::Manual,
         ..Default::default()
     };
-    client.join_session(options).await?.import(Capability::Root(component)).await
+    client.join_session(options).await
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use vatwork_types::{
     ClientId,
-    session::{CommandId, SINGLE_USE_KEY_PREFIX, is_sessionless_key},
+    session::{CommandId, SINGLE_USE_KEY_PREFIX},
     state::StateReader,
 };
 
@@ -101,12 +101,8 @@ impl RetainedKeys {
     /// An outcome that is pending, or needs references or a shared body, becomes unknown.
     fn edit_results(&mut self, reader: &dyn StateReader, service_time_us: u64) {
         visit_rows(reader, |ResultKey(session, id), mut result| {
-            // A sessionless key belongs to one of this shard's components, which are lost.
-            let row = read_row(reader, SessionKey(session)).filter(|row| {
-                is_repeatable(&id)
-                    && !is_sessionless_key(&row.key)
-                    && !row.key.starts_with(SINGLE_USE_KEY_PREFIX)
-            });
+            let row = read_row(reader, SessionKey(session))
+                .filter(|row| is_repeatable(&id) && !row.key.starts_with(SINGLE_USE_KEY_PREFIX));
             let key = ResultKey(session, id.clone());
             let Some(row) = row else { return self.edit_row(key, None) };
             let stored_value = encode(&result);

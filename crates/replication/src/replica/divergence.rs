@@ -2,10 +2,12 @@
 //!
 //! Each may hold confirmed writes that the other lacks, so neither deletes a replica of the other.
 //! A leader announces itself to the other history's members. Those that are recovering, or whose
-//! history has the lower priority, are fenced: they keep their data and take no further part.
+//! history has the lower priority, are fenced: they keep their data and take no further part. A
+//! fence is stored, and ends only when the replica is forced or replaced.
 
 use std::collections::BTreeSet;
 
+use vatwork_storage::create_fence_record;
 use vatwork_types::NodeId;
 
 use super::Replica;
@@ -63,8 +65,15 @@ impl Replica {
     fn fence_replica(&mut self, environment: &mut Environment, leader: NodeId) {
         tracing::error!(shard = %self.shard, %leader, "fencing a replica whose history has diverged");
         self.fencing_leader = Some(leader);
+        environment.log.push_record(create_fence_record(self.shard, Some(leader)));
         self.step_down(environment);
         self.schedule_immediate_step();
+    }
+
+    pub(super) fn clear_fence(&mut self, environment: &mut Environment) {
+        if self.fencing_leader.take().is_some() {
+            environment.log.push_record(create_fence_record(self.shard, None));
+        }
     }
 
     fn announce_leadership(&self, environment: &mut Environment, peer: NodeId, other: &Membership) {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use raft::{Raft, RaftState, Storage, eraftpb::HardState};
-use vatwork_storage::{LogRecord, is_log_incomplete, mark_log_incomplete};
+use vatwork_storage::{LogRecord, get_fencing_leader, is_log_incomplete, mark_log_incomplete};
 use vatwork_types::ShardId;
 
 use super::{Replica, leadership::MAX_INFLIGHT_APPENDS, persistence::Persistence};
@@ -122,7 +122,7 @@ impl Replica {
             has_state: record.base.index == 0,
             incoming_snapshot: None,
             recovery: Default::default(),
-            fencing_leader: None,
+            fencing_leader: get_fencing_leader(&**environment.log.get_store(), shard),
             election: Default::default(),
             leadership: Default::default(),
             deadline: Some(environment.now),
@@ -143,6 +143,7 @@ impl Replica {
         let record = ReplicaRecord { serial, membership, ..ReplicaRecord::default() };
         let log = EntryLog::new(environment, shard, record.base);
         let mut replica = Self::new(environment, shard, record, log);
+        replica.clear_fence(environment);
         replica.write_replica_record(environment);
         replica
     }
@@ -231,7 +232,7 @@ impl Replica {
             self.raft.raft_log.applied,
         );
         self.membership = record.membership;
-        self.fencing_leader = None;
+        self.clear_fence(environment);
         self.election = Default::default();
         self.end_recovery(environment);
         self.write_replica_record(environment);

@@ -87,8 +87,8 @@ fn one_of_two_grown_histories_is_fenced_and_none_is_deleted() {
     cluster.commit_writes(10);
 }
 
-#[test]
-fn voters_that_replaced_a_forced_survivor_do_not_delete_it() {
+/// Forces node 3 after nodes 1, 2 and 4 have replaced it. Returns their last index too.
+fn start_cluster_with_fenced_voters() -> (Cluster, u64) {
     let mut cluster = start_cluster(4, 3);
     cluster.isolate_node(NODE_3);
     cluster.outdated_nodes.insert(NODE_3);
@@ -98,6 +98,34 @@ fn voters_that_replaced_a_forced_survivor_do_not_delete_it() {
 
     cluster.network.blocked_links.clear();
     cluster.run_for_ms(5000);
+    (cluster, last_index)
+}
+
+#[test]
+fn fence_survives_a_restart_until_its_replica_is_forced() {
+    let (mut cluster, last_index) = start_cluster_with_fenced_voters();
+    cluster.crash_node(NODE_3);
+    for node in [NODE_1, NODE_2, NODE_4] {
+        cluster.crash_node(node);
+        cluster.start_node(node);
+    }
+    cluster.run_for_ms(5000);
+    for node in [NODE_1, NODE_2, NODE_4] {
+        assert_fenced(&cluster, node, last_index);
+    }
+    assert_eq!(cluster.iter_ready_leaders(SHARD).count(), 0);
+
+    force_survivor(&mut cluster, NODE_1);
+    assert_eq!(Vec::from_iter(cluster.iter_ready_leaders(SHARD)), [NODE_1]);
+    cluster.crash_node(NODE_1);
+    cluster.start_node(NODE_1);
+    cluster.run_for_ms(5000);
+    assert_eq!(Vec::from_iter(cluster.iter_ready_leaders(SHARD)), [NODE_1]);
+}
+
+#[test]
+fn voters_that_replaced_a_forced_survivor_do_not_delete_it() {
+    let (cluster, last_index) = start_cluster_with_fenced_voters();
     for node in [NODE_1, NODE_2, NODE_4] {
         assert_fenced(&cluster, node, last_index);
     }

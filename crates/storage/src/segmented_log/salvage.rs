@@ -23,9 +23,7 @@ use super::{
     segment::Segment,
 };
 use crate::{
-    LogEntry, LogRecord, LogStore,
-    incomplete_log::KEY_PREFIX,
-    mark_log_incomplete,
+    LogEntry, LogRecord, LogStore, incomplete_log, mark_log_incomplete, replica_fence,
     rocks::{OpenError, failure::read_damage_marker},
 };
 
@@ -70,9 +68,10 @@ impl LogSalvage {
         self.index.replica_records.remove(&shard);
     }
 
-    /// Omits every metadata value from the copy, except for the marks of incomplete logs.
+    /// Omits every metadata value from the copy, except for the marks of incomplete logs and fences.
     pub fn discard_metadata(&mut self) {
-        self.index.metadata.retain(|key, _| key.starts_with(KEY_PREFIX));
+        let prefixes = [incomplete_log::KEY_PREFIX, replica_fence::KEY_PREFIX];
+        self.index.metadata.retain(|key, _| prefixes.iter().any(|prefix| key.starts_with(prefix)));
     }
 
     /// Durably copies the values to the empty `target`, and returns the shards that it marked as

@@ -122,6 +122,7 @@ fn build_report(map: &ClusterMap, mut statuses: BTreeMap<NodeId, NodeStatus>) ->
     let warnings = describe_missing_replicas(map)
         .into_iter()
         .chain(storage_warnings)
+        .chain(statuses.values().flat_map(list_fence_warnings))
         .chain(statuses.values().filter_map(describe_expiry))
         .collect();
     let nodes = map.nodes.iter().map(|(&node, descriptor)| NodeReport {
@@ -179,6 +180,14 @@ fn describe_cluster(text: &mut Text, report: &ClusterReport) {
     nodes.iter().for_each(|node| describe_node(text, node, shards));
     text.add_header(&["SHARD", "HEALTH", "LEADER", "REPLICAS", "WAITING FOR"]);
     shards.iter().for_each(|shard| describe_shard(text, shard));
+}
+
+/// The summary of a shard omits the replicas outside its placement.
+fn list_fence_warnings(status: &NodeStatus) -> impl Iterator<Item = String> {
+    status.replicas.iter().filter_map(|replica| {
+        let reason = replica.waiting_for.as_ref().filter(|reason| reason.contains("is fenced"))?;
+        Some(format!("node={}: shard={} waits for {reason}", status.node, replica.shard))
+    })
 }
 
 fn describe_expiry(status: &NodeStatus) -> Option<String> {

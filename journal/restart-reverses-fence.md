@@ -1,0 +1,10 @@
+# A restart made a fenced history serve again
+
+- **Found by:** a model acting as a tester, on real processes.
+- **How it showed:** A survivor that its group had replaced was forced, and the returning voters were fenced. After a restart of all nodes, increments that had returned 1 to 10 returned 1, 2 and 3, and every shard was healthy.
+- **Cause:** The [fence](stopped-survivor-returns.md) was only in memory, so the old voters recovered among themselves. Status also omitted fenced replicas outside the shard's placement.
+- **Fix:** The fence is a metadata value of the log, which a repair keeps. Only a forced recovery or the creation of a new replica clears it. `cluster status` warns of each fenced replica.
+- **Rejected, not built:** Letting a recovering replica prevail over a leader with fewer forced recoveries. A survivor that returns after a week would then displace the history that has served since.
+- **Tests:** `known/restart_reverses_fence` and `fence_survives_a_restart_until_its_replica_is_forced`.
+- **Cost:** When an operator chooses the fenced history, its other replicas stay fenced, and their nodes must be wiped.
+- **What remains:** By reading, not reproduced: if such voters return while the survivor is down or still recovering, nothing fences them, and they serve. The survivor keeps its data and waits, and status does not call it fenced.
