@@ -7,4 +7,4 @@
 - **Rejected, not built:** Letting a recovering replica prevail over a leader with fewer forced recoveries. A survivor that returns after a week would then displace the history that has served since.
 - **Tests:** `known/restart_reverses_fence` and `fence_survives_a_restart_until_its_replica_is_forced`.
 - **Cost:** When an operator chooses the fenced history, its other replicas stay fenced, and their nodes must be wiped.
-- **What remains:** By reading, not reproduced: if such voters return while the survivor is down or still recovering, nothing fences them, and they serve. The survivor keeps its data and waits, and status does not call it fenced.
+- **What remains:** If such voters return while the survivor is down or still recovering, nothing fences them, and they serve. The survivor keeps its data and waits, and status does not call it fenced. `--before-contact` is expected to fail.

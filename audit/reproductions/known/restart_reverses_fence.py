@@ -2,14 +2,17 @@
 
 One survivor is forced, once. It had been replaced while it was down, so the returning voters are fenced. Every node is
 then stopped with SIGTERM and started again. No link is ever blocked. The control leaves out that restart.
+With `--before-contact` only the survivor restarts, and the old voters return meanwhile, so no fence has been set.
 """
 
 import signal
+import sys
 import time
 
 from support import COUNTER_V1, IS_CONTROL, Cluster, run_reproduction, wait_until
 
 SHARD = 2
+IS_BEFORE_CONTACT = "--before-contact" in sys.argv and not IS_CONTROL
 
 
 def reproduce() -> tuple[bool, str]:
@@ -40,12 +43,17 @@ def reproduce() -> tuple[bool, str]:
     command = ("cluster", "force-recover", SHARD, survivor, "--accept-data-loss")
     assert wait_until(lambda: cluster.run_command(*command).exit_code == 0, 60, 1)
     totals = [cluster.call_method("counter", "increment", amount=1) for _ in range(5)]
-    for node in old_voters:
-        cluster.start_node(node)
-    print("fenced:", wait_until(lambda: count_fenced_replicas() == len(old_voters), 20, 1))
-    cluster.print_status()
-    totals += [cluster.call_method("counter", "increment", amount=1) for _ in range(5)]
-    if not IS_CONTROL:
+    if IS_BEFORE_CONTACT:
+        cluster.stop_node(survivor, signal.SIGTERM)
+        for node in [*old_voters, survivor]:
+            cluster.start_node(node)
+    else:
+        for node in old_voters:
+            cluster.start_node(node)
+        print("fenced:", wait_until(lambda: count_fenced_replicas() == len(old_voters), 20, 1))
+        cluster.print_status()
+        totals += [cluster.call_method("counter", "increment", amount=1) for _ in range(5)]
+    if not IS_CONTROL and not IS_BEFORE_CONTACT:
         for node in cluster.nodes:
             cluster.stop_node(node, signal.SIGTERM)
         for node in cluster.nodes:
