@@ -10,4 +10,6 @@
 
 **Cost.** Such a poll can take 15 s. A timer that falls due meanwhile still waits at most 3 s, but its own poll may not have begun by then.
 
+**Still open.** On a loaded machine the proof took 12, 13, 26 and over 30 s, presumably because single rounds exceeded 3 s.
+
 **Test.** `known/slow_links_withhold_proof`.
