@@ -10,9 +10,12 @@ With `shard=client.find_shard(name)` and a new component in another shard, it ra
 **Fix.** The shard stores only a hash, so it cannot tell that repeat from a different command. In a session, a key's conflict therefore has an unknown outcome. It stays a `Conflict`, which programs match.
 A sessionless key has one target and no references, so its conflict is still definite.
 
-**What remains.** The second case. Searching the name's earlier shards, [as HTTP does](key-after-new-deployment.md), was reasoned about and not built: an HTTP session's key includes the name, and a library's does not.
-A program may use one key in several shards, and the search would take over another of its sessions.
+For the second case, Python's `find_shard` returns an integer that remembers the name. `open_session` sends it as `OpenSession.component_name`, and the node searches the name's earlier shards, [as HTTP does](key-after-new-deployment.md).
+Searching from the client was dropped: a node of release 0.2 ends the stream at an unknown request, but ignores an unknown field.
 
-**Test.** `connectors/repeat_after_deploy_reads_as_no_effect`, also with `--python`. Its `--find-shard` is expected to fail.
+**What remains.** A shard number that a program takes from an ID, as Rust programs do, or converts. It cannot be told from a deliberate one: a program may use one key in several shards, and a search of all
+of them would take over another of its sessions. Nodes of release 0.2 have no history to search.
 
-**Cost.** A different command under a used key also reads as unknown.
+**Test.** `connectors/repeat_after_deploy_reads_as_no_effect`, also with `--python` and `--find-shard`. Its `--find-shard --plain-number` is expected to fail.
+
+**Cost.** A different command under a used key also reads as unknown. Opening with `find_shard` and a key takes a further round trip, waits for the name's earlier shards, and can return to a session that was opened there under the same key for another name.

@@ -39,7 +39,9 @@ pub(super) async fn open_session(Head(context, ()): Head<()>, body: JsonText) ->
         None => generate_single_use_key(),
     };
     let shard = match (&component, &context.idempotency_key) {
-        (Some(name), Some(_)) => find_session_shard(client, name, &key).await?,
+        (Some(name), Some(_)) => {
+            find_session_shard(client, name, client.resolve_name(name).await?.shard, &key).await?
+        }
         (Some(name), None) => client.resolve_name(name).await?.shard,
         (None, Some(_)) => FIRST_KERNEL_SHARD,
         (None, None) => context.gateway.get_topology().choose_shard()?,
