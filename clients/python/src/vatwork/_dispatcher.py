@@ -363,7 +363,8 @@ def publish_response(submission: Submission, response: Response) -> None:
     if response.HasField("refused"):
         error = convert_refusal(response.refused)
         may_still_run = submission.can_outlast_refusal(response.refused)
-        error.is_outcome_unknown = response.refused.outcome_unknown or may_still_run
+        may_have_run = response.refused.outcome_unknown or response.refused.is_key_ambiguous
+        error.is_outcome_unknown = may_have_run or may_still_run
         submission.set_error(error)
         return
     submission.is_acknowledged = True

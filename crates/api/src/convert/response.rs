@@ -83,11 +83,17 @@ impl From<Response> for Body {
                 response => Self::ControlJson(encode_json(&response)),
             },
             Response::Backup(response) => Self::Backup(encode_postcard(&response)),
-            Response::Refused(error) => Self::Refused(proto::Refusal {
-                outcome_unknown: error.is_outcome_unknown(),
-                overload: error.get_overload().map(Into::into),
-                kind: Some(error.into()),
-            }),
+            Response::Refused(error) => {
+                // A `conflict` with `outcome_unknown` means `ShardLost`.
+                let is_key_ambiguous =
+                    matches!(error, RequestError::Conflict { .. }) && error.is_outcome_unknown();
+                Self::Refused(proto::Refusal {
+                    outcome_unknown: error.is_outcome_unknown() && !is_key_ambiguous,
+                    is_key_ambiguous,
+                    overload: error.get_overload().map(Into::into),
+                    kind: Some(error.into()),
+                })
+            }
             Response::Generation(generation) => Self::Generation(generation),
         }
     }
@@ -179,13 +185,8 @@ fn decode_refusal(kind: Kind, is_outcome_unknown: bool, overload: Overload) -> R
         }
         Kind::Invalid(message) => RequestError::Invalid { message },
         Kind::NotFound(message) => RequestError::NotFound { message },
-        Kind::Conflict(message) => {
-            let conflict = RequestError::Conflict { message: message.clone() };
-            match is_outcome_unknown && !conflict.is_outcome_unknown() {
-                true => RequestError::ShardLost { message },
-                false => conflict,
-            }
-        }
+        Kind::Conflict(message) if is_outcome_unknown => RequestError::ShardLost { message },
+        Kind::Conflict(message) => RequestError::Conflict { message },
         Kind::PermissionDenied(message) if is_outcome_unknown => {
             RequestError::TokenRevoked { message }
         }

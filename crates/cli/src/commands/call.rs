@@ -12,6 +12,7 @@ use vatwork_client::{
 };
 use vatwork_types::{
     ComponentId, TraceId,
+    request::RequestError,
     session::{Command, RequestOptions},
 };
 
@@ -85,8 +86,17 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
             (anyhow!(message), rejection.is_outcome_unknown(), printed)
         }
         Err(cause) => {
-            let is_unknown =
-                trace.is_some() && cause.downcast_ref().is_none_or(Error::is_outcome_unknown);
+            let is_unknown = match (trace, cause.downcast_ref()) {
+                (Some(_), error) => error.is_none_or(Error::is_outcome_unknown),
+                // A shard that has lost commits cannot tell whether a call with this key has run.
+                (
+                    None,
+                    Some(Error::Refused(
+                        RequestError::Conflict { .. } | RequestError::ShardLost { .. },
+                    )),
+                ) => arguments.idempotency_key.is_some(),
+                (None, _) => false,
+            };
             let error = json!({"kind": "no_result", "message": format!("{cause:#}"), "outcome_unknown": is_unknown});
             let printed = arguments.output.print_report(&FailureReport { error, trace }, |_| ());
             (cause, is_unknown, printed)

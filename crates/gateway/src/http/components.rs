@@ -80,6 +80,17 @@ pub(super) async fn get_generation(Head(context, name): Head<String>) -> ApiResu
     Ok(Json(json!({"component": component, "generation": generation})).into_response())
 }
 
+/// A shard that has lost commits refuses an open or a query as a `Conflict`. Those have no effect,
+/// but the shard can no longer tell whether a request with the key has run.
+fn convert_key_lookup_error(error: Error) -> Error {
+    match error {
+        Error::Refused(RequestError::Conflict { message }) => {
+            RequestError::ShardLost { message }.into()
+        }
+        error => error,
+    }
+}
+
 struct Invocation<'a> {
     client: &'a Client,
     is_one_way: bool,
@@ -90,15 +101,8 @@ struct Invocation<'a> {
 }
 
 impl Invocation<'_> {
-    /// A shard that has lost commits refuses an open or a query as a `Conflict`. Those have no effect,
-    /// but the shard can no longer tell whether a request with this key has run.
     fn convert_preparation_error(&self, error: Error) -> Error {
-        match error {
-            Error::Refused(RequestError::Conflict { message }) if self.key.is_some() => {
-                RequestError::ShardLost { message }.into()
-            }
-            error => error,
-        }
+        if self.key.is_some() { convert_key_lookup_error(error) } else { error }
     }
 
     /// A named component without a row may have run this key before its shard was replaced.
@@ -173,10 +177,13 @@ impl Invocation<'_> {
 pub(super) async fn fetch_result(Head(context, (name, key)): Head<(String, String)>) -> ApiResult {
     context.caller.check_name(&name)?;
     let LocalClient { client, targets, .. } = context.get_local_client().await?;
-    let target = targets.get_verified_target(client, &name).await?;
-    let session = match target.find_predecessor(client, &key).await? {
-        Some(predecessor) => join_keyed_session(client, predecessor).await?,
-        None => target.get_keyed_root(client).await?.get_session().clone(),
+    let find_session = async {
+        let target = targets.get_verified_target(client, &name).await?;
+        match target.find_predecessor(client, &key).await? {
+            Some(predecessor) => join_keyed_session(client, predecessor).await,
+            None => Ok(target.get_keyed_root(client).await?.get_session().clone()),
+        }
     };
+    let session = find_session.await.map_err(convert_key_lookup_error)?;
     SubmittedCommand::fetch_outcome(session, key).render_result(client).await
 }
