@@ -10,6 +10,9 @@
 
 **Rejected, not built.** Slowing the deliveries, as for a component that grows. It would delay the component's other callers, and calls in another shard would not be slowed.
 
+**What remains.** Outcomes within twice the quota are stored whatever the disks, so with the default quota the same calls still stop the node. `--default-quota` is expected to fail.
+Applying the bound to them would drop promised outcomes for a disk whose loss the shard survives. That was only reasoned about.
+
 **Tests.** `known/outcomes_fill_small_disk`, and the kernel's `pending_calls_cannot_settle_far_past_the_quota_on_the_small_disk_of_a_minority`.
 
 **Cost.** One full disk is enough to drop outcomes beyond twice the quota.
