@@ -6,9 +6,9 @@
 
 **Cause.** cbor2 encodes a subclass of a built-in type as that type, without asking the client. `is_dataclass` also accepts classes.
 
-**Fix.** The table of encoders handles subclasses. A dataclass that is a mapping is sent as its fields. It is refused if it has other entries or another built-in base, and so is a class.
+**Fix.** The table of encoders handles subclasses. A dataclass that is a `dict` is sent as its fields. It is refused if it has other entries or another built-in base, and so is a class.
 Subclasses of `set` and `float` had also bypassed their encoders, and no longer do. An invalid identifier raises `EncodeError`.
 
 **Test.** `connectors/python_dataclass_loses_fields`, also with `--class`, and `clients/python/tests/test_codec.py`.
 
-**Cost.** One Python call for each encoded item other than a number, a string or a set. On a loaded machine, 10,000 integers took 5 ms instead of 3, and 10,000 lists 78 ms instead of 20.
+**Cost.** One Python call for each encoded item other than a plain number, string or set. An `IntEnum` is 10 to 20 times slower. On a loaded machine, 10,000 integers took 5 ms instead of 3, and 10,000 lists 78 ms instead of 20.

@@ -6,7 +6,7 @@
 
 **Cause.** Imports shared their session's queue, whose capacity after a timeout they filled. A lock excluded releases during an import.
 
-**Fix.** Imports, by name or by ID, have a queue of their own. The lock is gone, because the kernel makes [either order safe](pending-import-blocks-release.md).
+**Fix.** Imports, by name or by ID, have a queue of their own. The lock is gone. An import that overlaps a release of its name is [repeated](drop-releases-unread-import.md) instead.
 
 **Test.** `connectors/rust_pending_imports_block_calls`, `connectors/rust_pending_import_blocks_release`.
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import pytest
 
 from vatwork import _codec, errors
-from vatwork.v1.value_pb2 import Value
+from vatwork.v1.value_pb2 import Rejection, Value
 
 
 @dataclass
@@ -51,3 +51,9 @@ def test_subclass_is_encoded_like_its_base_type():
 def test_identifier_with_a_lone_surrogate_is_refused():
     with pytest.raises(errors.EncodeError, match="idempotency_key"):
         _codec.check_identifier("idempotency_key", "invoice-\ud800")
+
+
+def test_upgraded_error_is_its_own_upgrade_without_a_reference_cycle():
+    error = _codec.decode_rejection(None, Rejection(reason={"upgraded": {"incarnation": 1}}))
+    assert error.upgrade is error
+    assert all(value is not error for value in vars(error).values())

@@ -1,5 +1,7 @@
 """Several processes that open one session."""
 
+import contextlib
+import gc
 import time
 import uuid
 import weakref
@@ -100,3 +102,26 @@ def test_left_session_is_freed_with_its_last_reference(client):
         time.sleep(0.05)
     assert get_session() is None
     assert not client._driver.maintenance_tasks
+
+
+def test_left_session_is_freed_without_the_cyclic_collector(cluster, client):
+    name = cluster.deploy_component("counter_v1")
+
+    def use_session():
+        with client.open_session(key=uuid.uuid4().hex) as session:
+            counter = session.import_name(name)
+            counter.call("increment", amount=1)
+            with contextlib.suppress(errors.NoSuchMethodError):
+                counter.call("missing_method")
+            with contextlib.suppress(errors.NotFoundError):
+                session.import_name("missing-component")
+        return weakref.ref(session)
+
+    gc.disable()
+    try:
+        get_session, end_time = use_session(), time.monotonic() + 30
+        while get_session() is not None and time.monotonic() < end_time:
+            time.sleep(0.05)
+        assert get_session() is None
+    finally:
+        gc.enable()

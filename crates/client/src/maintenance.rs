@@ -3,6 +3,7 @@
 //! A release can race with the arrival of the same name in a result or an import. The kernel keeps
 //! a name that occurs in a numbered result, that a keyed result has returned, or that was imported
 //! while it was held. It is thus enough that no discard overlaps a release: rounds run one at a time.
+//! An import whose name is released before the application receives it is repeated.
 
 use std::{
     convert::Infallible,
@@ -113,6 +114,7 @@ impl Maintenance {
                 session.enqueue_command(options, None, Ok(command), decode_done).await?;
             }
         }
+        self.names.finish_releases();
         Ok(())
     }
 

@@ -1,6 +1,10 @@
 //! Tracks which of a session's names and stored results the application can still use.
 
-use std::{mem, ops::Range, sync::Arc};
+use std::{
+    mem,
+    ops::Range,
+    sync::{Arc, Weak},
+};
 
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -29,6 +33,18 @@ struct TableState {
     /// Candidates for release.
     dropped_names: FxHashSet<LocalName>,
     finished_sequences: Vec<u64>,
+    /// The names whose automatic release is unanswered.
+    releasing_names: Vec<LocalName>,
+    release_logs: Vec<Weak<ReleaseLog>>,
+}
+
+/// The names whose releases overlap one import request.
+pub(crate) type ReleaseLog = Mutex<FxHashSet<LocalName>>;
+
+impl TableState {
+    fn log_releases(&self, names: &[LocalName]) {
+        self.release_logs.iter().filter_map(Weak::upgrade).for_each(|log| log.lock().extend(names));
+    }
 }
 
 /// What one round of cleanup frees.
@@ -164,12 +180,35 @@ impl NameTable {
     }
 
     /// Removes from `names` those that are in use, and those that the next round will consider.
+    /// The others count as being released until [`Self::finish_releases`].
     pub fn retain_unused_names(&self, names: &mut Vec<LocalName>) {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         names.retain(|name| {
             !state.reference_counts.contains_key(name)
                 && !state.pinned_names.contains(name)
                 && !state.dropped_names.contains(name)
         });
+        state.log_releases(names);
+        state.releasing_names.clone_from(names);
+    }
+
+    pub fn finish_releases(&self) {
+        self.state.lock().releasing_names = Vec::new();
+    }
+
+    pub fn log_releases(&self, names: &[LocalName]) {
+        self.state.lock().log_releases(names);
+    }
+
+    /// The log receives each released name until it is dropped.
+    pub fn start_release_log(&self) -> Arc<ReleaseLog> {
+        let mut state = self.state.lock();
+        let log = Arc::new(Mutex::new(state.releasing_names.iter().copied().collect()));
+        // Pruning only before a reallocation takes amortized constant time.
+        if state.release_logs.len() == state.release_logs.capacity() {
+            state.release_logs.retain(|log| log.strong_count() > 0);
+        }
+        state.release_logs.push(Arc::downgrade(&log));
+        log
     }
 }

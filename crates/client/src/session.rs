@@ -219,12 +219,25 @@ impl Session {
             .await
     }
 
+    /// Repeats `request` if a release of its name overlaps it. The repeat either adds the name again
+    /// or finds it held, and then the kernel ignores that release.
     async fn perform_import(&self, request: ClientRequest) -> Result<Reference> {
-        let name = match self.0.client.perform_request(request, Timing::Immediate).await? {
-            Response::Imported(name) => name,
-            response => return Err(Error::from_unexpected_response(response)),
+        // Each prevents further releases of its name.
+        let mut references: Vec<Reference> = Vec::new();
+        let name = loop {
+            let release_log = self.0.names.start_release_log();
+            let response = self.0.client.perform_request(request.clone(), Timing::Immediate);
+            let name = match response.await? {
+                Response::Imported(name) => name,
+                response => return Err(Error::from_unexpected_response(response)),
+            };
+            self.record_arrivals(None, [name]);
+            let is_repeat = references.iter().any(|reference| reference.get_name() == name);
+            references.push(Reference::new(self, name));
+            if is_repeat || !release_log.lock().contains(&name) {
+                break name;
+            }
         };
-        self.record_arrivals(None, [name]);
         // The processes that share the session get the same name.
         Ok(match self.0.origin {
             Origin::OpenedByKey => self.restore_reference(name),
@@ -288,7 +301,12 @@ impl Session {
     pub async fn discard_results(&self, sequences: Range<u64>) -> Result<()> {
         let sequences = self.0.numbering.to_kernel_range(sequences, *self.0.next_sequence.lock());
         self.submit_discard(sequences.clone()).await?;
-        let names = self.0.deferred_releases.lock().record_discard(sequences);
+        let names = {
+            let mut deferred_releases = self.0.deferred_releases.lock();
+            let names = deferred_releases.record_discard(sequences);
+            self.0.names.log_releases(&names);
+            names
+        };
         for names in names.chunks(MAX_SLOT_COUNT) {
             let release = self.submit_release(names.to_vec());
             let sequence = release.get_kernel_sequence().expect("a valid release has a number");

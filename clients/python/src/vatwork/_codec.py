@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import dataclasses
 import struct
+from collections import UserDict
 from collections.abc import Mapping, Sequence, Set
 from datetime import date, datetime, timedelta
 from decimal import Decimal
@@ -41,7 +42,7 @@ def encode_duration(encoder: cbor2.CBOREncoder, duration: timedelta) -> None:
 def format_sort_key(element: object) -> str:
     """Like `repr`, but independent of the order in which nested sets iterate."""
     if isinstance(element, frozenset):
-        return f"frozenset({sorted(map(format_sort_key, element))})"
+        return f"frozenset({', '.join(sorted(map(format_sort_key, element)))})"
     if isinstance(element, tuple):
         return f"({', '.join(map(format_sort_key, element))})"
     if dataclasses.is_dataclass(element):
@@ -55,11 +56,33 @@ def encode_set(encoder: cbor2.CBOREncoder, elements: Set[object]) -> None:
     encoder.encode(sorted(elements, key=format_sort_key))
 
 
+def get_fields(item: Any) -> dict[str, Any]:
+    return {field.name: getattr(item, field.name) for field in dataclasses.fields(item)}
+
+
+def expand_dataclasses(item: Any) -> Any:
+    """Like `dataclasses.asdict`, but for any value, and without copying references."""
+    if dataclasses.is_dataclass(type(item)):
+        item = get_fields(item)
+    if isinstance(item, dict):
+        return {key: expand_dataclasses(value) for key, value in item.items()}
+    if isinstance(item, list | tuple):
+        return [expand_dataclasses(element) for element in item]
+    return item
+
+
 def encode_dataclass(encoder: cbor2.CBOREncoder, item: Any) -> None:
     """Refuses an `item` that also has a built-in type's content, unless that repeats its fields."""
-    fields = {field.name: getattr(item, field.name) for field in dataclasses.fields(item)}
-    if isinstance(item, Mapping):
-        has_other_content = not item.items() <= fields.items()
+    fields = get_fields(item)
+    if isinstance(item, dict | UserDict):
+        has_other_content = not (
+            item.items() <= fields.items()
+            or expand_dataclasses(dict(item)).items() <= expand_dataclasses(fields).items()
+        )
+    elif isinstance(item, Mapping):
+        # Its class defines the entries, and its fields are their implementation.
+        encoder.encode(dict(item))
+        return
     else:
         has_other_content = isinstance(item, BUILT_IN_TYPES)
     if has_other_content:
@@ -194,8 +217,8 @@ def decode_rejection(session: Session, rejection: Rejection) -> errors.Rejection
     error = decode_reason(session, rejection.reason)
     error.causes = tuple(decode_reason(session, cause) for cause in rejection.causes)
     error.is_outcome_unknown = rejection.outcome_unknown
-    reasons = (error, *error.causes)
-    error.upgrade = next((item for item in reasons if isinstance(item, errors.UpgradedError)), None)
+    if not isinstance(error, errors.UpgradedError):
+        error.upgrade = next((cause.upgrade for cause in error.causes if cause.upgrade), None)
     return error
 
 

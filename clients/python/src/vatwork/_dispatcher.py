@@ -57,6 +57,18 @@ SESSION_ENDING_ERRORS = (
 """The session has ended, will expire or is another process's."""
 
 
+def ignore_event() -> None:
+    """Replaces a used callback, whose reference cycle would keep a dropped session alive."""
+
+
+def copy_error(error: errors.VatworkError) -> errors.VatworkError:
+    """Omits the traceback, whose frames would form a reference cycle with the error's holder."""
+    duplicate = type(error).__new__(type(error))
+    duplicate.args, duplicate.__cause__ = error.args, error.__cause__
+    vars(duplicate).update(vars(error))
+    return duplicate
+
+
 @dataclass(slots=True)
 class SaveStatus:
     """Whether a session has ended before one of its commands was acknowledged."""
@@ -74,9 +86,9 @@ class Submission:
     """Submissions with equal `shard`, `queue_key` and `lane` are sent, and resent, in order."""
     lane: LaneKey = SpecialLane.UNORDERED
     serial_number: int = 0
-    on_enqueue: Callable[[], None] = lambda: None
+    on_enqueue: Callable[[], None] = ignore_event
     """Called in submission order on the driver's thread, which no signal handler interrupts."""
-    on_answer: Callable[[], None] = lambda: None
+    on_answer: Callable[[], None] = ignore_event
     """Called at the last response, before any waiter can observe it."""
     permit: Permit | None = None
     save_status: SaveStatus | None = None
@@ -105,7 +117,7 @@ class Submission:
         if isinstance(self.outcome, errors.VatworkError):
             if self.save_status and isinstance(self.outcome, SESSION_ENDING_ERRORS):
                 self.save_status.is_reported = True
-            raise self.outcome
+            raise copy_error(self.outcome)
         assert self.outcome is not None
         return self.outcome
 
@@ -213,6 +225,7 @@ class Dispatcher:
 
     def add_submission(self, submission: Submission) -> None:
         submission.on_enqueue()
+        submission.on_enqueue = ignore_event
         submission.serial_number = next(self._serial_numbers)
         key = (submission.shard, submission.queue_key)
         if key not in self._queues:
@@ -340,6 +353,7 @@ class Dispatcher:
         else:
             del self._queues_by_request_id[request_id]
             submission.on_answer()
+            submission.on_answer = ignore_event
         publish_response(submission, response)
 
 

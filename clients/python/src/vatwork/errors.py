@@ -161,6 +161,11 @@ class UpgradedError(RejectionError):
         self.component = component
         self.incarnation = incarnation
 
+    @property
+    def upgrade(self) -> UpgradedError:  # type: ignore[override]
+        """An attribute would be a reference cycle, which would keep a dropped session alive."""
+        return self
+
 
 class AbandonedError(RejectionError):
     """The target was a transient object of `incarnation`, which has ended."""

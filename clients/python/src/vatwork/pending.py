@@ -6,7 +6,7 @@ from collections.abc import Callable, Generator
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
-from vatwork._dispatcher import Submission
+from vatwork._dispatcher import Submission, copy_error
 from vatwork.errors import ResultTimeoutError, VatworkError
 from vatwork.v1.gateway_pb2 import Request, Response
 
@@ -104,7 +104,7 @@ class PendingOperation(Pending):
                 except StopIteration as stop:
                     self._result, self._error = stop.value, None
                 except VatworkError as error:
-                    self._error = error
+                    self._error = copy_error(error)
         if self._error is not None:
-            raise self._error
+            raise copy_error(self._error)
         return None
