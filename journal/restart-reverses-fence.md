@@ -7,4 +7,4 @@
 - **Rejected, not built:** Letting a recovering replica prevail over a leader with fewer forced recoveries. A survivor that returns after a week would then displace the history that has served since.
 - **Tests:** `known/restart_reverses_fence` and `fence_survives_a_restart_until_its_replica_is_forced`.
 - **Cost:** When an operator chooses the fenced history, its other replicas stay fenced, and their nodes must be wiped.
-- **What remains:** If such voters return while the survivor is down or still recovering, nothing fences them, and they serve. The survivor keeps its data and waits, and status does not call it fenced. `--before-contact` is expected to fail.
+- **What remains:** If such voters return while the survivor is down or still recovering, nothing fences them, and they serve. While it is down, their logs cannot show that it was forced. The survivor used to wait unreported. It now answers their removal, so their leader fences it and status names it (`restarted_survivor_is_fenced_by_the_voters_that_replaced_it`). Its writes are kept, but not served, so `--before-contact` is expected to fail.

@@ -58,6 +58,10 @@ impl Replica {
             self.fence_replica(environment, sender.node);
         } else if self.is_leader() {
             self.announce_leadership(environment, sender.node, membership);
+        } else if self.recovery.is_recovering() && self.membership.has_priority_over(membership) {
+            // Otherwise a leader of the other history would never learn of this replica, which
+            // would wait unreported. Only the higher priority answers, so the exchange ends.
+            self.send_message(environment, sender, Body::Removal(self.membership.clone()));
         }
         true
     }

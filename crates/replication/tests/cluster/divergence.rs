@@ -133,6 +133,24 @@ fn voters_that_replaced_a_forced_survivor_do_not_delete_it() {
 }
 
 #[test]
+fn restarted_survivor_is_fenced_by_the_voters_that_replaced_it() {
+    let mut cluster = start_cluster(4, 3);
+    cluster.isolate_node(NODE_3);
+    cluster.outdated_nodes.insert(NODE_3);
+    cluster.set_target_nodes(SHARD, create_node_set([1, 2, 4]));
+    force_survivor(&mut cluster, NODE_3);
+    let last_index = cluster.get_status(NODE_3).last_index;
+    cluster.crash_node(NODE_3);
+    cluster.start_node(NODE_3);
+    let (now, nodes) = (cluster.get_time(), create_node_set([1, 2, 4]));
+    cluster.get_replicator(NODE_3).set_possible_members(now, SHARD, nodes, true);
+
+    cluster.network.blocked_links.clear();
+    cluster.run_for_ms(5000);
+    assert_fenced(&cluster, NODE_3, last_index);
+}
+
+#[test]
 fn tombstone_of_a_stopped_survivor_joins_its_successor() {
     let mut cluster = start_cluster(3, 3);
     cluster.crash_node(NODE_1);
