@@ -295,6 +295,19 @@ impl LayoutCollector {
         has_value || are_parts_equal
     }
 
+    /// Whether both types decode through the same `#[data]` types, and so the same steps and defaults.
+    pub(crate) fn has_same_code(&self, first: TypeIndex, other: TypeIndex) -> bool {
+        let [(first_shell, first_parts), (other_shell, other_parts)] =
+            [first, other].map(|index| self.layouts.get_type(index).split_parts());
+        match first_shell {
+            Type::Named(_) => first == other,
+            _ if first_shell != other_shell => false,
+            Type::Promise(_) | Type::Resolver(_) | Type::Collection(_) => true,
+            _ => (first_parts.into_iter().zip(other_parts))
+                .all(|(first, other)| self.has_same_code(first, other)),
+        }
+    }
+
     /// Copies the type `index`, without the values of the promises and resolvers in `omitted`.
     fn copy_without_values(
         &mut self,

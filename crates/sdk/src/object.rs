@@ -1,6 +1,6 @@
 //! A component's own objects: creating, loading and writing them back.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use vatwork_abi::{LocalName, Record, Syscall, SyscallResult, Value};
 
@@ -117,6 +117,7 @@ thread_local! {
     /// The loaded objects, outermost first. An object that is borrowed exclusively occurs once;
     /// otherwise one copy's write would overwrite the other's.
     static BORROWS: RefCell<Vec<Borrow>> = const { RefCell::new(Vec::new()) };
+    static ROOT_FALLBACK_COUNT: Cell<u32> = const { Cell::new(0) };
 }
 
 #[track_caller]
@@ -137,9 +138,15 @@ pub(crate) fn find_borrowed_object(kind: &str) -> Option<LocalName> {
     BORROWS.with_borrow(|borrows| Some(borrows.iter().rfind(|borrow| borrow.kind == kind)?.object))
 }
 
+/// How often [`find_running_object`] has found no borrowed object, modulo 2^32.
+pub(crate) fn get_root_fallback_count() -> u32 {
+    ROOT_FALLBACK_COUNT.get()
+}
+
 #[track_caller]
 pub fn find_running_object(kind: &str) -> AnyRef {
     let (environment, running) = (get_environment(), find_borrowed_object(kind));
+    ROOT_FALLBACK_COUNT.set(ROOT_FALLBACK_COUNT.get().wrapping_add(running.is_none().into()));
     match running.or((kind == environment.root_kind).then_some(environment.root)) {
         Some(object) => AnyRef::from_name(object),
         None => panic!("no object of kind {kind} is running"),

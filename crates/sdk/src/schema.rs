@@ -5,7 +5,10 @@ use std::any::TypeId;
 use vatwork_abi::{FieldSpec, Record, Schema, Value};
 
 use crate::{
-    Data, Result, layout::DescribeLayout, record::Stored, runtime::host::get_syscall_count,
+    Data, Result,
+    layout::{DescribeLayout, LayoutCollector},
+    record::Stored,
+    runtime::host::get_syscall_count,
 };
 
 pub(crate) type DescribeFields = fn(&mut SchemaCollector) -> Vec<FieldSpec>;
@@ -138,13 +141,19 @@ impl SchemaCollector {
         self.entries.iter().map(|(schema, _)| schema.clone()).collect()
     }
 
-    /// The event does not tell which of the types that share `name` is that of `record`, so all
-    /// must yield one value and have no effect. `None` if no entry schema has `name`.
+    /// The event does not tell which of the types that share `name` is that of `record`, so those
+    /// with separate code must yield one value and have no effect. `None` if no entry schema has `name`.
     pub(crate) fn migrate_entry(&self, name: &str, record: &Record) -> Option<Result<Value>> {
         let (_, types) = self.entries.iter().find(|(schema, _)| schema.name == name)?;
         let old_syscall_count = get_syscall_count();
         let value = (types[0].migrate)(record);
-        let is_unambiguous = types[1..].iter().all(|other| {
+        let mut layouts = LayoutCollector::default();
+        let mut others = types[1..].iter().filter(|other| {
+            let [first, other] =
+                [&types[0], *other].map(|entry| (entry.describe_layout)(&mut layouts));
+            !layouts.has_same_code(first, other)
+        });
+        let is_unambiguous = others.all(|other| {
             (other.migrate)(record) == value && get_syscall_count() == old_syscall_count
         });
         Some(is_unambiguous.then_some(value).ok_or_else(|| {

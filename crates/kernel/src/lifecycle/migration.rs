@@ -19,7 +19,7 @@ use crate::{
     },
     identity::{HolderId, Identity, Resolver},
     layouts::{Budget, shared_entries::list_other_entry_types},
-    names::{DURABLE, get_root_name, is_root},
+    names::{DURABLE, is_root},
     storage::{
         Key, KeyRange, Store, encode_into,
         rows::{Event, Lane, Migration, Referent, SchemaIndex},
@@ -87,7 +87,7 @@ fn search_page<K: Key>(
         (!is_current).then(|| {
             range.start = key.to_bytes();
             let record = version.restore_schema_version(Some(schema), store.inline_record(record));
-            (MigrationTarget { location, schema, current_version, root_slot_count: None }, record)
+            (MigrationTarget { location, schema, current_version, forbids_root: false }, record)
         })
     })
 }
@@ -147,33 +147,47 @@ impl Kernel {
         let (component, manifest) = (transaction.get_holder(), module.get_manifest());
         let owner = transaction.get_version().schemas[target.schema.0].clone();
         let is_current_sdk = manifest.layouts.as_ref().and_then(Layouts::find_receivers).is_some();
-        let mut migrating_object = None;
-        match (&owner, &target.location) {
-            (_, RecordLocation::Object(name)) if is_current_sdk => migrating_object = Some(*name),
-            (SchemaOwner::Kind(kind), RecordLocation::Object(name))
-                if *kind == manifest.root_kind && !is_root(*name) =>
-            {
-                let root = get_root_name(component);
-                let slots = record.value.slots.iter();
-                target.root_slot_count = Some(slots.filter(|slot| **slot == root).count());
-            }
-            (SchemaOwner::Entry(name), _)
-                if !is_current_sdk && self.is_entry_type_ambiguous(manifest, name) =>
-            {
-                let message = format!(
-                    "collections may store several types named {name}, and a module of the 0.2 SDK \
-                     migrates every entry as the first: rebuild it with the current SDK, or let it \
-                     get and insert each of their entries"
-                );
-                return self
-                    .finish_migration_step(component, Err(Reason::Trapped { message }.into()));
-            }
-            _ => {}
+        if let SchemaOwner::Entry(name) = &owner
+            && !is_current_sdk
+            && self.is_entry_type_ambiguous(manifest, name)
+        {
+            let message = format!(
+                "collections may store several types named {name}, and a module of the 0.2 SDK \
+                 migrates every entry as the first: rebuild it with the current SDK, or let it \
+                 get and insert each of their entries"
+            );
+            return self.finish_migration_step(component, Err(Reason::Trapped { message }.into()));
         }
+        let root_kind = SchemaOwner::Kind(manifest.root_kind.clone());
+        let migrating_object = match target.location {
+            RecordLocation::Object(name) => Some(name),
+            _ => None,
+        };
+        let is_root_ambiguous = match target.location {
+            RecordLocation::Object(name) if owner == root_kind => !is_root(name),
+            // A context is decoded before its handler's object is borrowed.
+            RecordLocation::Watcher(_) => false,
+            _ => self.count_schema_records(component, transaction.get_version(), &root_kind) > 1,
+        };
         let mut input = transaction.encode_delivery(&abi::Event::Migration { owner, record });
-        migrating_object.iter().for_each(|name| encode_into(name, &mut input));
+        if is_current_sdk {
+            encode_into(&(migrating_object, is_root_ambiguous), &mut input);
+        } else {
+            target.forbids_root = is_root_ambiguous;
+        }
         let purpose = Purpose::Migration(Box::new(target));
         self.start_execution(module, transaction, input, Lane::Migrations, purpose);
+    }
+
+    fn count_schema_records(
+        &mut self,
+        component: HolderId,
+        version: &Version,
+        owner: &SchemaOwner,
+    ) -> u64 {
+        let counts = self.store.get_usage(component).live.records;
+        let own = counts.iter().filter(|((schema, _), _)| version.schemas[schema.0] == *owner);
+        own.map(|(_, count)| *count).sum()
     }
 
     fn is_entry_type_ambiguous(&mut self, manifest: &Manifest, name: &str) -> bool {

@@ -30,9 +30,9 @@ pub struct MigrationTarget {
     pub location: RecordLocation,
     pub schema: SchemaIndex,
     pub current_version: u32,
-    /// Present if the module takes the root for the migrating object, which is another of that kind:
-    /// the number of the record's slots that hold the root.
-    pub root_slot_count: Option<usize>,
+    /// Whether the module takes the root for the running object, which in a read may be another of
+    /// that kind.
+    pub forbids_root: bool,
 }
 
 pub enum RecordLocation {
@@ -199,11 +199,11 @@ impl Scope<'_> {
         value: Value,
     ) -> Result<(), Trap> {
         let mut record = Record { schema_version: target.current_version, value };
-        if target.root_slot_count.is_some_and(|count| self.may_use_root(&record, count)) {
+        if target.forbids_root && self.may_use_root(&record) {
             return Err(
-                "a module of an earlier SDK binds get_ref() and handlers() to the root while \
-                another object of its kind migrates, and this step sends, watches or stores a \
-                reference: rebuild the module with the current SDK, or let it read each object"
+                "a module of an earlier SDK binds get_ref() and handlers() to the root, whose \
+                kind has other objects, and this record holds the root, or its step sends or \
+                watches: rebuild the module with the current SDK, or let it rewrite each record"
                     .to_owned(),
             );
         }
@@ -230,14 +230,15 @@ impl Scope<'_> {
         }
     }
 
-    /// Whether the migration that yields `record` may have used the root's name.
-    fn may_use_root(&self, record: &Record, old_slot_count: usize) -> bool {
+    /// Whether the migration that yields `record` may have used the root's name. A slot that held the
+    /// root before proves nothing, because the migration may have dropped it and added another.
+    fn may_use_root(&self, record: &Record) -> bool {
         let Changes { objects, elements, effects, .. } = &*self.transaction.changes;
         let objects = objects.values().map(|object| &object.value.record);
         let staged = objects.chain(elements.values().flat_map(|elements| elements.values()));
-        let slots = staged.flatten().chain([record]).flat_map(|record| &record.value.slots);
+        let mut slots = staged.flatten().chain([record]).flat_map(|record| &record.value.slots);
         let root = get_root_name(self.holder);
-        slots.filter(|slot| **slot == root).count() > old_slot_count
+        slots.any(|slot| *slot == root)
             || effects.iter().any(|effect| !matches!(effect, Effect::Log(..)))
     }
 

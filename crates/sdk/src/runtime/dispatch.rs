@@ -16,17 +16,21 @@ pub use crate::object::Access;
 use crate::{
     Error, MethodResult, Object, Result,
     environment::{Environment, get_environment},
-    object::{access_object, access_record},
+    object::{access_object, access_record, get_root_fallback_count},
 };
+
+const AMBIGUOUS_ROOT_MESSAGE: &str = "a step or a default calls get_ref() or handlers() of the \
+    root's kind, which has several objects, and the one that reads this record is unknown: let the \
+    component get and insert each such entry, or update each such object";
 
 impl Component {
     pub fn run_delivery(&self, input_length: usize) {
         host::install_panic_hook();
-        let (Delivery { incarnation, unix_time_us, root, event }, migrating_object) =
+        let (Delivery { incarnation, unix_time_us, root, event }, migration_scope) =
             host::read_delivery(input_length);
         Environment { incarnation, unix_time_us, root, root_kind: self.kinds[0].name }.install();
         let result = self
-            .dispatch_event(event, migrating_object)
+            .dispatch_event(event, migration_scope.unwrap_or_default())
             .expect("the event's target is not in the manifest");
         host::write_output(&result.map_or_else(|rollback| rollback, Completion::Return));
     }
@@ -34,7 +38,7 @@ impl Component {
     fn dispatch_event(
         &self,
         event: Event,
-        migrating_object: Option<LocalName>,
+        (migrating_object, is_root_ambiguous): host::MigrationScope,
     ) -> Option<DeliveryResult<Value>> {
         Some(match event {
             Event::Start { arguments } => (self.start)(&arguments).map(|()| Value::null()),
@@ -46,7 +50,12 @@ impl Component {
                 result.map(|()| Value::null()).map_err(Completion::from)
             }
             Event::Migration { owner, record } => {
-                self.migrate_record(&owner, migrating_object, &record)?.map_err(Completion::from)
+                let old_fallback_count = get_root_fallback_count();
+                let mut result = self.migrate_record(&owner, migrating_object, &record)?;
+                if is_root_ambiguous && get_root_fallback_count() != old_fallback_count {
+                    result = Err(AMBIGUOUS_ROOT_MESSAGE.into());
+                }
+                result.map_err(Completion::from)
             }
         })
     }

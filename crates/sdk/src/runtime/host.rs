@@ -69,8 +69,11 @@ fn read_input<T: DeserializeOwned>(length: usize) -> T {
     super::input::decode_input(&imports::copy_input(length))
 }
 
-/// Also returns the object whose record migrates, if any.
-pub(super) fn read_delivery(length: usize) -> (Delivery, Option<LocalName>) {
+/// What follows a `Migration`: the object whose record it has, if any, and whether a read of the
+/// record might run on another object of the root's kind than the root.
+pub(super) type MigrationScope = (Option<LocalName>, bool);
+
+pub(super) fn read_delivery(length: usize) -> (Delivery, Option<MigrationScope>) {
     super::input::decode_extended_input(&imports::copy_input(length))
 }
 
