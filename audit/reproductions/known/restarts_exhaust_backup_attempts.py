@@ -1,9 +1,11 @@
 """A backup must finish while the nodes restart one at a time, since every shard stays available.
 
 A low `--rate` makes it slower than one rolling restart. The control restarts no node.
+With `--prompt` it must finish before the restarts end.
 """
 
 import itertools
+import sys
 import time
 
 from support import IS_CONTROL, Cluster, build_module, run_reproduction
@@ -26,6 +28,8 @@ def reproduce():
         cluster.stop_node(node)
         cluster.start_node(node)
         assert cluster.wait_until_healthy(30)
+    if "--prompt" in sys.argv and not IS_CONTROL and backup.poll() is None:
+        return True, f"the backup still runs after {MAX_FAULT_DURATION_S} s of restarts"
     output = backup.communicate(timeout=90)[0]
     return backup.returncode != 0, f"exit_code={backup.returncode}: {output[-400:]}"
 

@@ -1,10 +1,11 @@
 """An interrupted restore that is run again completes, or says that it has finished already.
 
 The command is killed after its last commit and before the response. The control kills it a few commits earlier.
-With `--exit-code` the second run must succeed.
+With `--exit-code` the second run must succeed. With `--other-machine` it lacks the first run's marker file.
 """
 
 import asyncio
+import os
 import signal
 import sys
 import tempfile
@@ -40,6 +41,8 @@ async def run_scenario() -> str:
             await cluster.query_json("backup", archive)
         async with open_cluster(1, (), ClientProxyCluster, shard_count=1, replica_count=1) as (cluster, _):
             await interrupt_restore(cluster, archive, "bind name" if IS_CONTROL else "restore a backup in generation")
+            if "--other-machine" in sys.argv:
+                os.environ["XDG_STATE_HOME"] = directory
             result = await cluster.run_command("restore", archive)
             must_succeed = IS_CONTROL or "--exit-code" in sys.argv
             if result.exit_code != 0 and (must_succeed or "has finished already" not in result.stderr):
