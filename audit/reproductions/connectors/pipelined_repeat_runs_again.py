@@ -2,16 +2,20 @@
 
 The repeat is the second of two pipelined HTTP/1.1 requests to a node that is cut off until the key has expired. It
 waits unread behind the first. The control sends it first.
+With `--large`, requests between the two fill the node's receive buffer, so the repeat waits in the sender's socket.
 """
 
 import asyncio
 import itertools
 import ssl
+import sys
 import time
 
 from support import CLIENT_PORT, IS_CONTROL, run_scenario, start_cluster
 
 RETENTION_S = 5
+LARGE_REQUEST_COUNT = 4 if "--large" in sys.argv else 0
+LARGE_BODY = '{"value": 1}'.ljust(200_000)
 
 
 async def scenario():
@@ -31,6 +35,7 @@ async def scenario():
 
         requests = [
             format_request("components/ledger/call/echo", '{"value": 1}', "quote-1"),
+            *[format_request("components/ledger/call/echo", LARGE_BODY, "quote-1")] * LARGE_REQUEST_COUNT,
             format_request(f"{root}/call/record", '{"tag": "payment"}', "invoice-17"),
         ]
         start_s = time.monotonic()

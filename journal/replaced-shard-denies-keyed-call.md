@@ -1,0 +1,11 @@
+# A replaced shard denied a keyed call that had run
+
+**Found by** a model acting as tester, on real processes.
+
+**Symptom.** After `replace-shards`, `vatwork call --idempotency-key` and `GET results/{key}` reported `outcome_unknown: false` for a call that had run on a lost component.
+
+**Cause.** Importing that component fails with `NotFound` before the key is read. Only the HTTP repeat converts that error, in `convert_import_error`.
+
+**Fix.** None yet.
+
+**Test.** `operator/replaced_shard_denies_keyed_call`, also with `--fetch`, is expected to fail.
