@@ -10,12 +10,13 @@ With `shard=client.find_shard(name)` and a new component in another shard, it ra
 **Fix.** The shard stores only a hash, so it cannot tell that repeat from a different command. In a session, a key's conflict therefore has an unknown outcome. It stays a `Conflict`, which programs match.
 A sessionless key has one target and no references, so its conflict is still definite.
 
-For the second case, Python's `find_shard` returns an integer that remembers the name. `open_session` sends it as `OpenSession.component_name`, and the node searches the name's earlier shards, [as HTTP does](key-after-new-deployment.md).
-Searching from the client was dropped: a node of release 0.2 ends the stream at an unknown request, but ignores an unknown field.
+**A failed fix of the second case** was `762bcf35`, since undone. Python's `find_shard` returned an integer that remembered the name, and the node searched the name's earlier shards,
+[as HTTP does](key-after-new-deployment.md). An HTTP session's key includes the name, and a library's does not. The next tester, a model, used one session key for two names, one of which had
+moved to the other's shard. The second name created a session there, the search then preferred it, and a payment ran twice in a program that had been correct. A result of `find_shard` from before the move also
+missed the session. Refusing the open when several shards have the key was not tried.
 
-**What remains.** A shard number that a program takes from an ID, as Rust programs do, or converts. It cannot be told from a deliberate one: a program may use one key in several shards, and a search of all
-of them would take over another of its sessions. Nodes of release 0.2 have no history to search.
+**What remains.** The second case.
 
-**Test.** `connectors/repeat_after_deploy_reads_as_no_effect`, also with `--python` and `--find-shard`. Its `--find-shard --plain-number` is expected to fail.
+**Test.** `connectors/repeat_after_deploy_reads_as_no_effect`, also with `--python`. Its `--find-shard` is expected to fail, as is `connectors/named_shard_repeats_call --cached-shard`. Without that option, the latter guards against the failed fix.
 
-**Cost.** A different command under a used key also reads as unknown. Opening with `find_shard` and a key takes a further round trip, waits for the name's earlier shards, and can return to a session that was opened there under the same key for another name.
+**Cost.** A different command under a used key also reads as unknown.

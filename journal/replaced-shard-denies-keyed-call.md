@@ -4,8 +4,8 @@
 
 **Symptom.** After `replace-shards`, `vatwork call --idempotency-key` and `GET results/{key}` reported `outcome_unknown: false` for a call that had run on a lost component.
 
-**Cause.** Importing that component fails with `NotFound` before the key is read. Only the HTTP repeat converts that error, in `convert_import_error`.
+**Cause.** Importing that component fails with `NotFound` before the key is read. Only the HTTP repeat converted that error, in `convert_import_error`.
 
-**Fix.** None yet.
+**Fix.** A fetch that finds no component has an unknown outcome. So has a keyed `vatwork call` whose target resolves but cannot be imported.
 
-**Test.** `operator/replaced_shard_denies_keyed_call`, also with `--fetch`, is expected to fail.
+**Test.** `operator/replaced_shard_denies_keyed_call`, also with `--fetch`.

@@ -3,7 +3,6 @@
 A payment runs, its component is terminated, and the name is deployed again. `vatwork call --idempotency-key`, or with
 `--python` a new Python client, then repeats the payment. With `--find-shard`, Python puts its session in the component's
 shard, as the manual suggests, and the new component is in another. The control does not deploy the name again.
-With `--plain-number` too, the library is not told which name the shard came from, as in Rust.
 """
 
 import json
@@ -24,8 +23,6 @@ async def pay_with_command(cluster) -> dict:
 async def pay_with_python(cluster) -> dict:
     with Client(cluster.create_client_config()) as client:
         shard = client.find_shard("ledger") if FINDS_SHARD else None
-        if "--plain-number" in sys.argv:
-            shard = int(shard)
         ledger = client.open_session(shard=shard, key="payments", idle_timeout_s=86_400).import_name("ledger")
         try:
             return {"result": ledger.call_with_key("invoice-17", "record", tag="payment")}

@@ -2,7 +2,7 @@
 
 use vatwork_abi::limits::MAX_MODULE_BYTES;
 use vatwork_types::{
-    NodeId, ProcessId, SessionId, ShardId,
+    NodeId, SessionId, ShardId,
     backup::BackupResponse,
     control::ControlResponse,
     request::{RequestBody, Response, ShardRequest},
@@ -29,15 +29,6 @@ pub enum ClientRequest {
     Routed(RequestBody),
     /// The gateway checks the token's grant, resolves `name` and imports that component's root.
     ImportName { session: SessionId, name: String },
-    /// Opens a session in `shard`, unless an earlier shard of `component_name` has one with `key`.
-    OpenNamedSession {
-        shard: ShardId,
-        component_name: String,
-        key: String,
-        idle_timeout_s: u32,
-        sheds_load: bool,
-        process: ProcessId,
-    },
 }
 
 /// Requests with their request IDs. An empty frame is a ping.
@@ -85,7 +76,7 @@ impl ClientRequest {
             | Self::Routed(RequestBody::Shard(_, ShardRequest::Session { session, .. })) => {
                 Some(*session)
             }
-            Self::Routed(_) | Self::OpenNamedSession { .. } => None,
+            Self::Routed(_) => None,
         }
     }
 
@@ -93,7 +84,6 @@ impl ClientRequest {
         match self {
             Self::Routed(body) => body.get_shard(),
             Self::ImportName { session, .. } => session.shard,
-            Self::OpenNamedSession { shard, .. } => *shard,
         }
     }
 
@@ -102,7 +92,6 @@ impl ClientRequest {
         let payload_bytes = match self {
             Self::Routed(body) => body.get_payload_size(),
             Self::ImportName { name, .. } => name.len(),
-            Self::OpenNamedSession { component_name, key, .. } => component_name.len() + key.len(),
         };
         ENVELOPE_BYTES + payload_bytes
     }

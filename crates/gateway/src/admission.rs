@@ -15,10 +15,7 @@ use vatwork_types::{
     session::{Capability, SessionOperation},
 };
 
-use crate::{
-    authentication::Caller,
-    http::{find_session_shard, may_store_keys},
-};
+use crate::{authentication::Caller, http::may_store_keys};
 
 /// How long a shard's capture waits for the control group to confirm its audit record.
 const CAPTURE_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,13 +30,6 @@ pub(crate) enum Preparation {
     ResolveName {
         session: SessionId,
         name: String,
-    },
-    /// `request` opens the session with `key`.
-    FindSession {
-        shard: ShardId,
-        name: String,
-        key: String,
-        request: Box<ShardRequest>,
     },
     CheckAndRecord {
         /// It must exist, or the import would designate the component that later gets its ID.
@@ -72,24 +62,6 @@ pub(crate) fn admit_request(
         ClientRequest::ImportName { session, name } => {
             caller.check_name(&name)?;
             return Ok(Admission::Prepare(Preparation::ResolveName { session, name }));
-        }
-        ClientRequest::OpenNamedSession {
-            shard,
-            component_name: name,
-            key,
-            idle_timeout_s,
-            sheds_load,
-            process,
-        } => {
-            caller.check_name(&name)?;
-            let request =
-                ShardRequest::OpenSession { key: key.clone(), idle_timeout_s, sheds_load, process };
-            return Ok(Admission::Prepare(Preparation::FindSession {
-                shard,
-                name,
-                key,
-                request: request.into(),
-            }));
         }
     };
     match &body {
@@ -203,9 +175,6 @@ pub(crate) async fn prepare_request(
             // Otherwise the name's first keyed request would need the shard of `component`.
             operator.send_control(unbind).await?;
             Ok(RequestBody::Control(ControlRequest::RemovePredecessor { name, component }))
-        }
-        Preparation::FindSession { shard, name, key, request } => {
-            Ok(RequestBody::Shard(find_session_shard(client, &name, shard, &key).await?, *request))
         }
         Preparation::ResolveName { session, name } => {
             let operation =

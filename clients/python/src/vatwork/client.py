@@ -36,12 +36,6 @@ def parse_component_id(text: str) -> AllocatedId:
     return AllocatedId(shard=shard, epoch=epoch, counter=counter)
 
 
-class NamedShard(int):
-    """The shard of the component that has `name`. See `journal/repeat-after-deploy.md`."""
-
-    name: str
-
-
 class Client:
     """A connection to any one node, replaced when it fails. Safe to share between threads.
 
@@ -76,8 +70,7 @@ class Client:
 
         The default `shard` is a random one, or with a `key` the first. The session expires
         `idle_timeout_s` after the client stops keeping it alive. Without `sheds_load`, excess
-        messages wait in memory instead of raising `OverloadedError`. With a `shard` from
-        `find_shard`, `key` also finds a session in a shard where that name was deployed earlier.
+        messages wait in memory instead of raising `OverloadedError`.
 
         Returning to a session fences the process that had it, unless that has made only calls with
         idempotency keys. Without `takes_over`, this process is the one limited to such calls.
@@ -99,9 +92,7 @@ class Client:
         """Returns the shard of a named component. A call from a session there takes one commit."""
 
         def resolve_shard() -> Steps[int]:
-            shard = NamedShard(parse_component_id((yield from self._resolve_name(name))).shard)
-            shard.name = name
-            return shard
+            return parse_component_id((yield from self._resolve_name(name))).shard
 
         return self._driver.run_operation(resolve_shard())
 
@@ -131,10 +122,7 @@ class Client:
             sheds_load=sheds_load,
             process=process,
         )
-        if key is not None and isinstance(shard, NamedShard):
-            operation.component_name = shard.name
         opened = yield from self._request_session(Request(open_session=operation), shard)
-        shard = opened.session.shard
         if (
             takes_over
             and not opened.owner

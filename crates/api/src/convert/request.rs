@@ -50,21 +50,6 @@ impl From<ClientRequest> for Body {
                 RequestOptions::default(),
                 Operation::ImportName(name),
             ),
-            ClientRequest::OpenNamedSession {
-                shard: ShardId(shard),
-                component_name,
-                key,
-                idle_timeout_s,
-                sheds_load,
-                process: ProcessId(process),
-            } => Self::OpenSession(proto::OpenSession {
-                shard,
-                key,
-                idle_timeout_s,
-                sheds_load,
-                process,
-                component_name,
-            }),
             ClientRequest::Routed(RequestBody::Shard(ShardId(shard), request)) => match request {
                 ShardRequest::OpenSession {
                     key,
@@ -77,7 +62,6 @@ impl From<ClientRequest> for Body {
                     idle_timeout_s,
                     sheds_load,
                     process,
-                    component_name: String::new(),
                 }),
                 ShardRequest::Session { session, options, operation } => {
                     encode_session_request(session, options, operation.into())
@@ -134,25 +118,6 @@ impl TryFrom<Body> for ClientRequest {
                 idle_timeout_s,
                 sheds_load,
                 process,
-                component_name,
-            }) if !component_name.is_empty() => {
-                let (shard, process) = (ShardId(shard), ProcessId(process));
-                return Ok(Self::OpenNamedSession {
-                    shard,
-                    component_name,
-                    key,
-                    idle_timeout_s,
-                    sheds_load,
-                    process,
-                });
-            }
-            Body::OpenSession(proto::OpenSession {
-                shard,
-                key,
-                idle_timeout_s,
-                sheds_load,
-                process,
-                ..
             }) => RequestBody::Shard(
                 ShardId(shard),
                 ShardRequest::OpenSession {

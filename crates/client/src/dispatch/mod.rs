@@ -332,7 +332,7 @@ fn get_queue_key(request: &ClientRequest) -> QueueKey {
         ClientRequest::Routed(RequestBody::Shard(_, ShardRequest::Session { session, .. })) => {
             (session.shard, QueueKind::Session(*session))
         }
-        _ => (request.get_shard(), QueueKind::Sessionless),
+        ClientRequest::Routed(body) => (body.get_shard(), QueueKind::Sessionless),
     }
 }
 

@@ -20,7 +20,7 @@ use axum::{
 pub(crate) use body::{discard_body, read_body};
 pub use error::ApiError;
 pub(crate) use key_deadlines::KeyDeadlines;
-pub(crate) use predecessors::{find_session_shard, may_store_keys};
+pub(crate) use predecessors::may_store_keys;
 pub(crate) use targets::Targets;
 use vatwork_api::json::MAX_JSON_BYTES;
 

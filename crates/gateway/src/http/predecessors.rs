@@ -75,13 +75,13 @@ impl Predecessors {
 }
 
 /// The shard in which this client has a session with `session_key`, among those of the components
-/// that have had `name`. Without such a session, `current_shard`.
-pub(crate) async fn find_session_shard(
+/// that have had `name`. Without such a session, the shard of the current component.
+pub(super) async fn find_session_shard(
     client: &Client,
     name: &str,
-    current_shard: ShardId,
     session_key: &str,
 ) -> Result<ShardId> {
+    let current_shard = client.resolve_name(name).await?.shard;
     let mut other_shards = fetch_history(client, name).await?.shards;
     other_shards.remove(&current_shard);
     if !other_shards.is_empty() {

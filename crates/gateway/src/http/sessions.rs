@@ -39,9 +39,7 @@ pub(super) async fn open_session(Head(context, ()): Head<()>, body: JsonText) ->
         None => generate_single_use_key(),
     };
     let shard = match (&component, &context.idempotency_key) {
-        (Some(name), Some(_)) => {
-            find_session_shard(client, name, client.resolve_name(name).await?.shard, &key).await?
-        }
+        (Some(name), Some(_)) => find_session_shard(client, name, &key).await?,
         (Some(name), None) => client.resolve_name(name).await?.shard,
         (None, Some(_)) => FIRST_KERNEL_SHARD,
         (None, None) => context.gateway.get_topology().choose_shard()?,
@@ -134,7 +132,7 @@ async fn submit_command(mut context: Context, session: SessionId, command: Comma
         // The ID is refused for ever, so the command cannot run late.
         Err(Error::Refused(RequestError::UnknownSession { .. })) if reads_ended_keys => 0,
         // The idle timeout may have been raised after the shard forgot the key's expiry. A deadline
-        // in the past still gets a stored result.
+        // in the past keeps the command from running again.
         Ok(_) if reads_ended_keys && arrival_time.elapsed() >= MIN_EXPIRY_RETENTION => 1,
         result => result?,
     };
