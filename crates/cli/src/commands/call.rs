@@ -133,7 +133,10 @@ impl Arguments {
             texts.try_for_each(|text| input::refuse_local_name(text))?;
         }
         let call = async |operator: &Operator| {
-            let target = self.import_target(operator).await?;
+            let target = match self.import_target(operator).await {
+                Ok(target) => target,
+                Err(error) => return Err(self.convert_import_error(operator, error).await),
+            };
             let session = target.get_session();
             let value = input::resolve_references(operator, session, value).await?;
             let command = self.build_command(&target, session.extract_names(&value)?);
@@ -164,6 +167,21 @@ impl Arguments {
                 None => error,
             })
         })
+    }
+
+    /// A target that resolves but has no row may have run the key before its shard was replaced.
+    async fn convert_import_error(
+        &self,
+        operator: &Operator,
+        error: anyhow::Error,
+    ) -> anyhow::Error {
+        if self.idempotency_key.is_some()
+            && let Some(Error::Refused(RequestError::NotFound { message })) = error.downcast_ref()
+            && resolve_component(operator, &self.target).await.is_ok()
+        {
+            return Error::Refused(RequestError::ShardLost { message: message.clone() }).into();
+        }
+        error
     }
 
     async fn import_target(&self, operator: &Operator) -> Result<Reference> {

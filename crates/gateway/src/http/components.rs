@@ -184,6 +184,12 @@ pub(super) async fn fetch_result(Head(context, (name, key)): Head<(String, Strin
             None => Ok(target.get_keyed_root(client).await?.get_session().clone()),
         }
     };
-    let session = find_session.await.map_err(convert_key_lookup_error)?;
+    let session = find_session.await.map_err(|error| match error {
+        // The component may have run this key before its shard was replaced.
+        Error::Refused(RequestError::NotFound { .. }) => {
+            ApiError::from(error).with_unknown_outcome(true)
+        }
+        error => convert_key_lookup_error(error).into(),
+    })?;
     SubmittedCommand::fetch_outcome(session, key).render_result(client).await
 }
