@@ -1,0 +1,34 @@
+"""A timer that the step of a subaccount's entry has set must not run on the root.
+
+The trigger is `migrate` of that entry, whose step builds a handler without a receiver. The subaccount is then freed, and an
+upgrade adds the receiver. The control migrates by reading.
+"""
+
+import time
+
+from harness import IS_CONTROL, Cluster, CommandError, build_module, run_reproduction
+
+TIMER_DELAY_S = 15
+
+
+def find_violations():
+    v1, v2, v3 = (build_module("migrate_omits_handler_marker.rs", version) for version in ["v1", "v2", "v3"])
+    with Cluster(1) as cluster:
+        cluster.deploy("account", v1)
+        assert cluster.try_upgrade("account", v2)
+        start_time = time.monotonic()
+        if not IS_CONTROL:
+            try:
+                print(cluster.run("migrate", "account").rstrip())
+            except CommandError as error:
+                print(f"migrate reports a failure: {error}")
+        cluster.call("account", "close_subaccount")
+        time.sleep(2)
+        assert cluster.try_upgrade("account", v3)
+        assert time.monotonic() < start_time + TIMER_DELAY_S, "the timer ran before the upgrade"
+        time.sleep(TIMER_DELAY_S + 2)
+        balance = cluster.call("account", "get_balance")
+    return [] if balance == 100 else [f"the root was charged its subaccount's fee: {balance=}, expected=100"]
+
+
+run_reproduction(find_violations)

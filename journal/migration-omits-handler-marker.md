@@ -1,0 +1,11 @@
+# `migrate` omits the marker of a handler without a receiver
+
+**Found by** a model acting as tester, on real processes without faults.
+
+**Symptom.** The step of a subaccount's entry set a timer whose handler had no receiver, and `migrate` succeeded. The subaccount was freed, an upgrade added `&mut self`, and the root was charged the fee. After a migration by reading, it was not.
+
+**Cause.** `Handler::without_receiver` calls `find_borrowed_object`, which does not count as a [fallback to the root](entry-bound-to-root.md). So the migration does not fail, and the context lacks its [marker](root-replaces-object.md).
+
+**Open.** No fix was attempted. It could count a fallback when it finds no object of the root's kind.
+
+**Test.** `state/migrate_omits_handler_marker`, an expected failure.
