@@ -6,6 +6,6 @@
 
 **Cause.** `Handler::without_receiver` calls `find_borrowed_object`, which does not count as a [fallback to the root](entry-bound-to-root.md). So the migration does not fail, and the context lacks its [marker](root-replaces-object.md).
 
-**Open.** No fix was attempted. It could count a fallback when it finds no object of the root's kind.
+**Fix.** `find_borrowed_object` counts the fallback itself, so such a step makes `migrate` fail, as one that calls `get_ref()` does.
 
-**Test.** `state/migrate_omits_handler_marker`, an expected failure.
+**Test.** `state/migrate_omits_handler_marker`.

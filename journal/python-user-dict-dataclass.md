@@ -6,6 +6,6 @@
 
 **Cause.** A regression of the fix for [dropped fields](python-dataclass-fields.md), before which both arrived as their entries. The [later fix](python-mapping-dataclass.md) still treats `UserDict` like `dict` in `encode_dataclass`, and empty entries are a subset of any fields.
 
-**Open.** No fix was attempted. A `UserDict` that declares `data` as its only field could be sent as its entries.
+**Fix.** A `UserDict` whose only field is `data` is sent as its entries.
 
-**Test.** `connectors/python_user_dict_dataclass_changes`, an expected failure.
+**Test.** `connectors/python_user_dict_dataclass_changes`.

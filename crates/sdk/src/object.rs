@@ -135,10 +135,15 @@ fn end_borrow() {
 }
 
 pub(crate) fn find_borrowed_object(kind: &str) -> Option<LocalName> {
-    BORROWS.with_borrow(|borrows| Some(borrows.iter().rfind(|borrow| borrow.kind == kind)?.object))
+    let object = BORROWS
+        .with_borrow(|borrows| Some(borrows.iter().rfind(|borrow| borrow.kind == kind)?.object));
+    if object.is_none() && kind == get_environment().root_kind {
+        ROOT_FALLBACK_COUNT.set(ROOT_FALLBACK_COUNT.get().wrapping_add(1));
+    }
+    object
 }
 
-/// How often [`find_running_object`] has found no borrowed object, modulo 2^32.
+/// How often [`find_borrowed_object`] has found none of the root's kind, modulo 2^32.
 pub(crate) fn get_root_fallback_count() -> u32 {
     ROOT_FALLBACK_COUNT.get()
 }
@@ -146,7 +151,6 @@ pub(crate) fn get_root_fallback_count() -> u32 {
 #[track_caller]
 pub fn find_running_object(kind: &str) -> AnyRef {
     let (environment, running) = (get_environment(), find_borrowed_object(kind));
-    ROOT_FALLBACK_COUNT.set(ROOT_FALLBACK_COUNT.get().wrapping_add(running.is_none().into()));
     match running.or((kind == environment.root_kind).then_some(environment.root)) {
         Some(object) => AnyRef::from_name(object),
         None => panic!("no object of kind {kind} is running"),

@@ -74,7 +74,8 @@ def expand_dataclasses(item: Any) -> Any:
 def encode_dataclass(encoder: cbor2.CBOREncoder, item: Any) -> None:
     """Refuses an `item` that also has a built-in type's content, unless that repeats its fields."""
     fields = get_fields(item)
-    if isinstance(item, dict | UserDict):
+    is_user_dict = isinstance(item, UserDict) and fields.keys() != {"data"}
+    if isinstance(item, dict) or is_user_dict:
         has_other_content = not (
             item.items() <= fields.items()
             or expand_dataclasses(dict(item)).items() <= expand_dataclasses(fields).items()

@@ -186,7 +186,7 @@ fn describe_cluster(text: &mut Text, report: &ClusterReport) {
 fn list_fence_warnings(status: &NodeStatus) -> impl Iterator<Item = String> {
     status.replicas.iter().filter_map(|replica| {
         let reason = replica.waiting_for.as_ref().filter(|reason| reason.contains("is fenced"))?;
-        Some(format!("node={}: shard={} waits for {reason}", status.node, replica.shard))
+        Some(format!("node={}: shard={} is {reason}", status.node, replica.shard))
     })
 }
 
