@@ -156,6 +156,10 @@ impl Membership {
         has_other_serial_range || newer.iter_members().any(|(member, _)| older.has_removed(member))
     }
 
+    pub fn has_more_forced_recoveries_than(&self, other: &Self) -> bool {
+        count_forced_recoveries(self.position.term) > count_forced_recoveries(other.position.term)
+    }
+
     /// Orders diverged histories. Ordinary changes of their memberships preserve the order.
     pub fn has_priority_over(&self, other: &Self) -> bool {
         let get_key = |membership: &Self| {

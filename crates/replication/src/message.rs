@@ -110,8 +110,8 @@ pub(crate) enum Body {
         boot_id: u64,
         membership: Membership,
     },
-    /// The sender leads with this committed membership, which has diverged from one that lists the
-    /// receiver's node.
+    /// The sender leads with this committed membership, or has more forced recoveries. It has
+    /// diverged from one that lists the receiver's node.
     DivergedLeader(Membership),
 }
 

@@ -4,6 +4,10 @@
 //! A leader announces itself to the other history's members. Those that are recovering, or whose
 //! history has the lower priority, are fenced: they keep their data and take no further part. A
 //! fence is stored, and ends only when the replica is forced or replaced.
+//!
+//! A replica of the history with more forced recoveries acts as its leader would, unless it is
+//! recovering and knows of no member that is not. Its whole group may then have been down while
+//! the other history served.
 
 use std::collections::BTreeSet;
 
@@ -52,11 +56,15 @@ impl Replica {
             return false;
         }
         let is_from_leader = matches!(body, Body::DivergedLeader(_) | Body::Invitation(_));
+        // Equal counts are left to leaders: a follower's membership may be too old to order them.
+        let is_prevailing = self.membership.has_more_forced_recoveries_than(membership)
+            && (!self.recovery.is_recovering() || self.recovery.has_active_peer());
         if is_from_leader
+            && !is_prevailing
             && (self.recovery.is_recovering() || !self.membership.has_priority_over(membership))
         {
             self.fence_replica(environment, sender.node);
-        } else if self.is_leader() {
+        } else if self.is_leader() || is_prevailing {
             self.announce_leadership(environment, sender.node, membership);
         } else if self.recovery.is_recovering() && self.membership.has_priority_over(membership) {
             // Otherwise a leader of the other history would never learn of this replica, which

@@ -34,6 +34,8 @@ pub(super) struct Recovery {
     /// True from the restart until the first query has finished.
     is_recovering: bool,
     is_log_incomplete: bool,
+    /// Whether a member has sent a Raft message since the restart, which no recovering one does.
+    has_active_peer: bool,
     /// Whether a voter that has finished its own recovery has invited this one during `query`.
     is_invited: bool,
     /// See [`crate::Replicator::set_possible_members`].
@@ -114,6 +116,10 @@ impl Query {
 impl Recovery {
     pub fn is_recovering(&self) -> bool {
         self.is_recovering
+    }
+
+    pub fn has_active_peer(&self) -> bool {
+        self.has_active_peer
     }
 
     /// Whether the replica may vote for a log that ends at `last_position`, its own included.
@@ -253,6 +259,8 @@ impl Replica {
         sender: Address,
         body: &Body,
     ) {
+        self.recovery.has_active_peer |=
+            matches!(body, Body::Raft(_)) && self.membership.get_member(sender).is_some();
         if let Body::Raft(RaftMessage { body: RaftBody::Append { .. }, .. })
         | Body::SnapshotChunk(_) = body
         {

@@ -169,3 +169,61 @@ fn tombstone_of_a_stopped_survivor_joins_its_successor() {
     cluster.commit_writes(10);
     cluster.wait_until_converged();
 }
+
+const OLD_VOTERS: [NodeId; 3] = [NODE_1, NODE_2, NODE_4];
+const FORCED_VOTERS: [NodeId; 3] = [NODE_3, NODE_5, NodeId(6)];
+
+/// Forces node 3 after `OLD_VOTERS` have replaced it and crashed, and grows its group.
+fn start_cluster_with_grown_survivor() -> Cluster {
+    let mut cluster = start_cluster(6, 3);
+    cluster.crash_node(NODE_3);
+    cluster.set_target_nodes(SHARD, OLD_VOTERS.into());
+    cluster.run_for_ms(5000);
+    assert_eq!(cluster.get_status(NODE_1).voters, OLD_VOTERS.into());
+    OLD_VOTERS.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.start_node(NODE_3);
+    cluster.set_target_nodes(SHARD, FORCED_VOTERS.into());
+    force_survivor(&mut cluster, NODE_3);
+    cluster.run_for_ms(5000);
+    assert_eq!(cluster.get_status(NODE_3).voters, FORCED_VOTERS.into());
+    cluster
+}
+
+#[test]
+fn forced_group_without_a_quorum_fences_the_old_voters() {
+    for is_follower_recovering in [false, true] {
+        let mut cluster = start_cluster_with_grown_survivor();
+        let [_, first_follower, second_follower] = FORCED_VOTERS;
+        cluster.crash_node(first_follower);
+        cluster.crash_node(second_follower);
+        if is_follower_recovering {
+            cluster.start_node(first_follower);
+        }
+        cluster.run_for_ms(10_000);
+        OLD_VOTERS.iter().for_each(|&node| cluster.start_node(node));
+        cluster.run_for_ms(5000);
+        OLD_VOTERS.iter().for_each(|&node| assert_fenced(&cluster, node, 0));
+
+        if !is_follower_recovering {
+            cluster.start_node(first_follower);
+        }
+        cluster.start_node(second_follower);
+        cluster.commit_writes(10);
+    }
+}
+
+#[test]
+fn late_survivor_of_a_grown_group_is_fenced_by_the_old_voters() {
+    let mut cluster = start_cluster_with_grown_survivor();
+    FORCED_VOTERS.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.groups.get_mut(&SHARD).unwrap().oracle = Default::default();
+    OLD_VOTERS.iter().for_each(|&node| cluster.start_node(node));
+    cluster.run_for_ms(5000);
+    cluster.start_node(NODE_5);
+    cluster.start_node(NODE_3);
+    cluster.run_for_ms(5000);
+    assert_fenced(&cluster, NODE_3, 0);
+    cluster.start_node(NodeId(6));
+    cluster.run_for_ms(5000);
+    assert!(OLD_VOTERS.contains(&cluster.find_leader().unwrap()));
+}
