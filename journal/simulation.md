@@ -156,6 +156,7 @@ On `5ebd915`, which simulates forced recovery, four of those seeds failed. All w
 - 56,869: a rollout [ignored its failure limit during a soak](rollouts.md).
 
 On `9ffa241`, all of seeds 0 to 39,999 passed, 12 of them for safety only.
+On `834f90b`, [three of 15,000 failed](failing-simulator-seeds.md). On `48cac08`, all of seeds 0 to 14,999 passed.
 
 ## Cost
 
