@@ -68,8 +68,10 @@ def check_record(record):
         require(dict(map(tuple, record["balances"][actor])) == dict(balances), "stored-value", actor)
     for upgrade in record["upgrades"]:
         actual = [(event[4], event[5]) for event in events[upgrade["id"]]]
-        expected = [] if upgrade["must_fail"] else [(upgrade["incarnation"], upgrade["version"])]
-        require(actual == expected and bool(upgrade["exit_code"]) == upgrade["must_fail"], "atomicity", upgrade, actual)
+        # A command that reached no node must fail and have no effect.
+        must_fail = upgrade["must_fail"] or upgrade["error"].startswith("error: cannot connect")
+        expected = [] if must_fail else [(upgrade["incarnation"], upgrade["version"])]
+        require(actual == expected and bool(upgrade["exit_code"]) == must_fail, "atomicity", upgrade, actual)
         names.update((upgrade["actor"], name) for name in re.findall("name=<(.*?)>", upgrade["error"])[:1])
     channels = defaultdict(list)
     for identity, request in requests.items():
@@ -257,7 +259,10 @@ async def record_history(cluster, modules):
             record["upgrades"].append(dict(upgrade, exit_code=result.exit_code, error=result.stderr))
             if result.exit_code == 0:
                 if version > current_version and actor % 2:
-                    await cluster.query_json("migrate", f"a{actor}", "--timeout", 90)
+                    while (migration := await cluster.run_command("migrate", f"a{actor}", "--timeout", 90)).exit_code:
+                        if not migration.stderr.startswith("error: cannot connect"):
+                            raise RuntimeError(f"migrate of actor={actor} failed: {migration.stderr}")
+                        await asyncio.sleep(0.5)
                 incarnation, current_version = incarnation + 1, version
 
     async def run_faults():
