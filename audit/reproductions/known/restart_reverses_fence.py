@@ -3,6 +3,7 @@
 One survivor is forced, once. It had been replaced while it was down, so the returning voters are fenced. Every node is
 then stopped with SIGTERM and started again. No link is ever blocked. The control leaves out that restart.
 With `--before-contact` only the survivor restarts, and the old voters return meanwhile, so no fence has been set.
+With `--placed` the old voters return only once the shard's placement includes the survivor.
 """
 
 import signal
@@ -43,6 +44,8 @@ def reproduce() -> tuple[bool, str]:
     command = ("cluster", "force-recover", SHARD, survivor, "--accept-data-loss")
     assert wait_until(lambda: cluster.run_command(*command).exit_code == 0, 60, 1)
     totals = [cluster.call_method("counter", "increment", amount=1) for _ in range(5)]
+    if "--placed" in sys.argv:
+        assert wait_until(lambda: survivor in get_shard().get("replicas", []), 90, 1)
     if IS_BEFORE_CONTACT:
         cluster.stop_node(survivor, signal.SIGTERM)
         for node in [*old_voters, survivor]:
