@@ -3,11 +3,13 @@
 import contextlib
 import fcntl
 import hashlib
+import itertools
 import os
 import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -28,6 +30,7 @@ MODULES = {
 }
 # Every scenario can use these. They build with the SDK of every release.
 COMMON_MODULES = ("recorder_v1", "recorder_v2", "stressor", "stressor_v2")
+MAX_PARALLEL_BUILD_COUNT = 4
 
 
 @contextlib.contextmanager
@@ -35,6 +38,25 @@ def lock_file(path: Path) -> Iterator[None]:
     with path.open("w") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         yield
+
+
+@contextlib.contextmanager
+def lock_build_directory(cache_directory: Path) -> Iterator[Path]:
+    """Yields one of `MAX_PARALLEL_BUILD_COUNT` reusable subdirectories of `cache_directory`, for exclusive use."""
+    # Only the holder of `queue` polls, so no caller starves.
+    with (cache_directory / "queue.lock").open("w") as queue:
+        fcntl.flock(queue, fcntl.LOCK_EX)
+        for index in itertools.cycle(range(MAX_PARALLEL_BUILD_COUNT)):
+            (directory := cache_directory / f"build-{index}").mkdir(exist_ok=True)
+            with (directory / "lock").open("w") as lock:
+                try:
+                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    time.sleep(0.05)
+                    continue
+                fcntl.flock(queue, fcntl.LOCK_UN)
+                yield directory
+                return
 
 
 def prepare_modules(binary: Path, work_directory: Path, names: Iterable[str]) -> Path:
