@@ -40,13 +40,20 @@ def reproduce():
     client.close()
     cluster.query_json("resume", "party")
     start_s = time.monotonic()
-    exited_nodes = wait_until(lambda: [node for node in cluster.nodes if not cluster.is_running(node)], 25)
-    if not exited_nodes:
-        assert cluster.query_json("list")[0]["queued_event_count"] == 0, "the calls have not finished"
-        return False, "every node runs"
+
+    def list_exited_nodes():
+        return [node for node in cluster.nodes if not cluster.is_running(node)]
+
+    def has_finished():
+        return cluster.query_json("list")[0]["queued_event_count"] == 0
+
+    # A node must survive until the calls have finished, however long they take, and for 25 s more.
+    assert wait_until(lambda: list_exited_nodes() or has_finished(), 240, 1), "the calls have not finished"
+    if not wait_until(list_exited_nodes, 25):
+        return False, f"every node runs after elapsed_s={time.monotonic() - start_s:.1f}"
     elapsed_s = time.monotonic() - start_s
     time.sleep(5)
-    exited_nodes = [node for node in cluster.nodes if not cluster.is_running(node)]
+    exited_nodes = list_exited_nodes()
     return True, f"{exited_nodes=} after {elapsed_s=:.1f}: {cluster.get_log_path(exited_nodes[0]).read_text()[-300:]}"
 
 
