@@ -6,7 +6,7 @@ The trigger is 40 saved keyed calls whose outcomes total five times `client_quot
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support import IS_CONTROL, Cluster, build_module, run_reproduction
+from support import IS_CONTROL, Cluster, build_module, run_reproduction, wait_until
 from vatwork import Client, errors
 
 CALL_COUNT, RESULT_BYTES, TIMEOUT_S = 40, 150_000 if IS_CONTROL else 500_000, 5
@@ -36,6 +36,8 @@ def reproduce():
         while max(row["queued_event_count"] for row in cluster.query_json("list")) < CALL_COUNT:
             time.sleep(0.1)
         cluster.query_json("resume", "party")
+    # A call can time out before it has run.
+    assert wait_until(lambda: not any(row["queued_event_count"] for row in cluster.query_json("list")), 120)
     assert describe_outcome(lambda: call_with_key(0)) == "ok", "the first key is not stored"
     outcomes = {
         "new_call": describe_outcome(lambda: party.call("list_numbers")),

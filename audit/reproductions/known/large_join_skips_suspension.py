@@ -16,9 +16,13 @@ def reproduce():
     def is_suspended():
         return "suspended" in cluster.run_command("inspect", "escrow").stdout
 
-    if wait_until(is_suspended, 8):
+    def get_letters():
+        return cluster.run_command("dead-letters", "escrow").stdout
+
+    wait_until(lambda: is_suspended() or "trapped" in get_letters().lower(), 120)
+    if is_suspended():
         return False, "the trap suspended the escrow"
-    letters = cluster.run_command("dead-letters", "escrow").stdout
+    letters = get_letters()
     events = cluster.call_method("escrow", "get_events")
     assert "trapped" in letters.lower() or events == ["settled"], f"the join did not finish: {events=}"
     return events != ["settled"], f"the escrow was not suspended: {events=}, dead letters: {letters}"

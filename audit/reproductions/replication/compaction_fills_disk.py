@@ -16,6 +16,7 @@ from audit.modules import prepare_modules
 WRITER_COUNT = 1 if IS_CONTROL else 12
 OBSERVATION_DURATION_S = 30
 MIN_FREE_BYTES = 32 << 20
+MAX_WINDOW_COUNT = 5
 
 
 async def run_scenario() -> str:
@@ -36,10 +37,13 @@ async def run_scenario() -> str:
             usage = shutil.disk_usage(cluster.get_node_directory(1))
             return await has_exited() or usage.used > usage.total / 2
 
-        if not await wait_until(has_filled_disk, 120):
-            half_count = len(free_bytes) // 2
-            if min(free_bytes[half_count:]) >= min(free_bytes[:half_count]):
+        for _ in range(MAX_WINDOW_COUNT):
+            sample_count = len(free_bytes)
+            if await wait_until(has_filled_disk, 60):
+                break
+            if sample_count and min(free_bytes[sample_count:]) >= min(free_bytes[:sample_count]):
                 raise PromiseViolation("the writers have stalled: disk usage reached no new maximum in 60 s")
+        else:
             raise RuntimeError("missed trigger: the disk is less than half full")
         if await wait_until(has_exited, OBSERVATION_DURATION_S):
             raise PromiseViolation(f"the node exited: {cluster.get_log_path(1).read_text()[-300:]!r}")
@@ -51,4 +55,4 @@ async def run_scenario() -> str:
 
 
 enter_mount_namespace()
-run_reproduction(run_scenario)
+run_reproduction(run_scenario, 410)
