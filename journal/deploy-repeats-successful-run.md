@@ -22,3 +22,4 @@ A run that finds the file of the stored mark retracts the mark, and is then an o
 **Why the refusal stays on other machines.** A run exits with 0 if it gets every response, and with 1 if it gets none, so one response decides its exit code. Lose every later request, and
 the cluster has the same state whether that response arrived or not. The next equal run must create a component in the first case, and must not in the second.
 A retraction, or a deadline in the request, only moves that response. Either guess is a wrong answer, which is worse than the refusal.
+`replication/deploy_repetition_never_succeeds --other-machine` is therefore expected to fail.

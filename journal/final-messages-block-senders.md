@@ -6,6 +6,6 @@ A proof that [waits for final messages](queued-proof-order.md) joins the lane of
 
 The lane's row now records its last result from a component, and messages follow it only up to there, also under a new leader.
 
-By reading, they still wait if a component's result that contains a proof joins the lane meanwhile, because that component's later messages [must follow it](held-result-order.md).
+They still waited if a component's result that contains a proof joined the lane meanwhile, because that component's later messages [must follow it](held-result-order.md). That was [fixed later](result-with-proof-order.md).
 
 Test: `known/final_messages_block_other_senders`.

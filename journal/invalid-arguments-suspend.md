@@ -16,6 +16,6 @@ then completes the delivery with `InvalidArguments`. This also covers valid argu
 **Options not taken.** A limit on elements would refuse input that fits, because a decoded element's size depends on its type. A provisional output or a new import
 would make the module unusable on nodes of release 0.2.
 
-**Limit.** A module keeps the old behaviour until it is rebuilt.
+**Limit.** A module keeps the old behaviour until it is rebuilt, so `--sdk-0.2` is expected to fail.
 
 **Test.** The reproductions `known/invalid_arguments_suspend_component` and `known/costly_arguments_suspend_component`, with their variants.

@@ -10,4 +10,5 @@
 
 **Test.** `known/recount_misreads_receipt`.
 
-**Cost.** The recount would miss a real second resolver of such a promise.
+**Cost.** The recount would miss a real second resolver of such a promise. The rows of a duplicate `null` equal those of a receipt, so telling them apart needs a marker in the item, which was not tried.
+`expected_failure_of_duplicate_null_settlement_as_a_second_resolver` shows the gap, and `duplicate_settlement_is_a_second_resolver` that any other value is counted.

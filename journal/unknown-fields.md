@@ -82,4 +82,4 @@ destinations, and only updates under one schema count as separate, since `update
 after the rollback, where it was refused before it. The member avoids both. A further audit scenario runs the same workload with it.
 
 Review found that an inferred layout has a type of its own at each path, so a 0.1 module's moves went undetected; its rollback is still refused. A transient destination is not examined, and counts as a copy.
-Records of other schemas are now decoded too, so a `BTreeMap` whose only entry is `None` with an integer may trap there. That is by reading, and not fixed.
+Records of other schemas are now decoded too, so a `BTreeMap` whose only entry is `None` with an integer [traps there](none-key-after-rollback.md).

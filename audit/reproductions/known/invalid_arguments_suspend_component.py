@@ -1,16 +1,22 @@
 """Invalid arguments below the size limit must be rejected with `InvalidArguments`, and must not stop the callee.
 
 The trigger is an unknown field with 600,000 elements in a tagged enum. With `--sequence` it is a mistyped element
-after 600,000 valid ones. The control has 1,000.
+after 600,000 valid ones. The control has 1,000. With `--sdk-0.2` the module has that release's SDK.
 """
 
+import os
 import sys
+from pathlib import Path
 
-from support import IS_CONTROL, Cluster, build_module, run_reproduction
+import support
+from support import BINARY, IS_CONTROL, Cluster, build_module, run_reproduction
 
 
 def reproduce():
-    module, cluster = build_module("strict_escrow"), Cluster()
+    if "--sdk-0.2" in sys.argv:
+        support.BINARY = Path(os.environ["VATWORK_0_2_BINARY"])
+    module, support.BINARY = build_module("strict_escrow"), BINARY
+    cluster = Cluster()
     cluster.deploy_component("escrow", module)
     token = cluster.run_command("token", "create", "client", "--root", "escrow").stdout.strip()
     elements = [0] * (1000 if IS_CONTROL else 600_000)

@@ -1,10 +1,13 @@
 """The repetition of a failed `deploy` exits with 0, even if the component that it created has terminated since.
 
 The node pauses after the first run's output, until the command has timed out. The control does not terminate the component.
+With `--other-machine` the repetitions lack the first run's marker file.
 """
 
 import asyncio
+import os
 import subprocess
+import sys
 
 from client_proxies import ClientProxyCluster
 from harness import COUNTER_MODULE, IS_CONTROL, PromiseViolation, open_cluster, run_reproduction
@@ -26,6 +29,8 @@ async def run_scenario() -> str:
         await asyncio.sleep(2)
         if not IS_CONTROL:
             await cluster.query_json("terminate", "counter")
+        if "--other-machine" in sys.argv:
+            os.environ["XDG_STATE_HOME"] = str(cluster.directory / "other-machine")
         while exit_codes[-1] != 0 and len(exit_codes) < MAX_RUN_COUNT:
             exit_codes.append((await cluster.run_command(*command)).exit_code)
         if exit_codes[-1] != 0:

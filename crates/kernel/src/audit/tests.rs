@@ -9,6 +9,7 @@ use vatwork_types::ShardId;
 
 use super::{AuditReport, AuditScratch, audit_with_scratch, graph::Node};
 use crate::{
+    channels::{flows::Destination, frame::Item},
     identity::{HolderId, Identity, PromiseId, Sender},
     names::{DURABLE, compose_name},
     storage::{Key, encode, rows::*, schema::*},
@@ -111,4 +112,37 @@ fn each_kind_of_wrong_row_is_named() {
         format!("pending {promise} has resolver_count=0"),
     ];
     assert_eq!(rows.run_audit(usize::MAX).mismatches, expected);
+}
+
+/// The mismatches of an unnamed pending promise, to which another shard has queued two equal outcomes.
+fn audit_duplicate_settlement(value: &Value<Identity>) -> Vec<String> {
+    let promise = PromiseId { shard: SHARD, is_monitor: false, epoch: 1, counter: 1 };
+    let [mut rows, mut peer_rows] = [(); 2].map(|()| Rows::from_graph(&[]));
+    rows.put_row(PromiseKey(promise), Promise::default());
+    for index in 0..2 {
+        let key = FlowItemKey(HOLDER, SHARD, Destination::Results(HOLDER), index);
+        peer_rows.put_row(key, Item::Settle(promise, Ok(value.clone())));
+    }
+    let tables = [rows, peer_rows].map(|rows| {
+        let mut table = AuditScratch::default().table;
+        rows.0.iter().for_each(|(key, value)| table.append_row(key, value));
+        table
+    });
+    let shards = [(SHARD, &*tables[0] as _), (ShardId(2), &*tables[1] as _)];
+    let mut mismatches = audit_with_scratch(&shards, AuditScratch::default()).mismatches;
+    mismatches.retain(|mismatch| mismatch.contains("resolver_count"));
+    mismatches
+}
+
+#[test]
+fn duplicate_settlement_is_a_second_resolver() {
+    let mismatches = audit_duplicate_settlement(&Value { body: vec![1], slots: Vec::new() });
+    assert!(matches!(&mismatches[..], [text] if text.ends_with("=2")), "{mismatches:?}");
+}
+
+#[test]
+#[should_panic(expected = "a duplicate null settlement has mismatches=[]")]
+fn expected_failure_of_duplicate_null_settlement_as_a_second_resolver() {
+    let mismatches = audit_duplicate_settlement(&Value::null());
+    assert_eq!(mismatches.len(), 1, "a duplicate null settlement has mismatches={mismatches:?}");
 }
