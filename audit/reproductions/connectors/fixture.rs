@@ -1,5 +1,7 @@
 //! Records deliveries, stores references from its start arguments, and builds chains of promises.
 
+use std::collections::BTreeMap;
+
 use vatwork_sdk::prelude::*;
 
 #[data]
@@ -75,6 +77,10 @@ impl Fixture {
         let (index, incarnation) = (self.log.len(), get_incarnation());
         self.log.insert(&index, (tag, incarnation));
         Receipt { index, incarnation, label: None }
+    }
+
+    pub fn record_amounts(&mut self, tag: String, _amounts: BTreeMap<Option<String>, u64>) -> u64 {
+        self.record(tag, None).index
     }
 
     pub fn record_and_fail(&mut self, tag: String, _padding: Option<AnyValue>) -> Result<()> {
