@@ -1,0 +1,7 @@
+# A rollout starts a batch after its abort
+
+- **Found by:** a model acting as a tester, on real processes.
+- **How it showed:** The abort reported 0 upgrades, and none was in flight for 3 s more. When an unrelated shard returned, 16 components were upgraded.
+- **Cause:** `Driver::run_batch` in `crates/cli/src/commands/rollout/driver.rs` does not read the rollout's state again after `check_traps`, which waits for every shard for up to `--timeout`.
+- **Fix:** None yet.
+- **Tests:** `operator/batch_starts_after_abort`, expected to fail.
