@@ -1,0 +1,7 @@
+# A canary that exits reads as idle
+
+- **Found by:** a model acting as a tester, on real processes.
+- **How it showed:** The canary handled a call in the soak and exited in it. The rollout halted with `no canary had a delivery to the new version during the soak`.
+- **Cause:** `terminate_component` deletes the component's activity counters, so `CanaryActivity::record_sample` in `crates/cli/src/commands/rollout/canaries.rs` never sees that delivery.
+- **Fix:** None yet.
+- **Tests:** `operator/exiting_canary_reads_as_idle`, expected to fail.
