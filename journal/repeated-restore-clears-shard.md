@@ -1,0 +1,7 @@
+# A repeated restore clears a shard that is in use
+
+- **Found by:** a model acting as a tester, on real processes.
+- **How it showed:** One node was down during a restore's final steps, so the other shards served and were reported as healthy. A shard was added, and a session in it made 5 keyed calls. The repeated restore exited with 0, and that session was gone. A component deployed there afterwards sent 10 messages: the first 5 never arrived, and the others did. With a component in the added shard, every repetition was refused with `the shard is in use`.
+- **Cause:** `restore_backup` in `crates/backup/src/restore.rs` sends `Begin` to every shard of the current map, even after others have resumed. `ShardLoader::run_step` in `crates/kernel/src/backup/loader.rs` deletes all rows of a shard without components, including its sessions and channels. Its peers keep their sequence numbers, and drop its next segments as duplicates. `Controller::add_shard` is not refused meanwhile.
+- **Fix:** None yet.
+- **Tests:** `operator/repeated_restore_clears_shard`, `operator/repeated_restore_clears_shard --spawn`, expected to fail.
