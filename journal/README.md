@@ -32,10 +32,10 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | Topic | Entries |
 |---|---|
 | Order of proofs and messages | [proof before a join](proof-before-join.md), [proof behind results](proof-behind-results.md), [retried result order](retried-result-order.md), [joined result order](joined-result-order.md), [trapped proof order](trapped-proof-order.md), [pipelined message order](pipelined-message-order.md), [send to resolved promise](send-to-resolved-promise.md), [send to unwatched promise](send-to-unwatched-promise.md), [leg to unresolved promise](leg-to-unresolved-promise.md), [promise chain limit](promise-chain-limit.md), [long chain failover order](long-chain-failover-order.md), [exit after resolved chain](exit-after-resolved-chain.md), [delayed follower](delayed-follower.md), [relayed proof](relayed-proof.md), [held result order](held-result-order.md), [relayed proof before join](relayed-proof-before-join.md), [leg to resolved promise](leg-to-resolved-promise.md), [joined proof order](joined-proof-order.md), [final error order](final-error-order.md), [queued proof order](queued-proof-order.md), [result with proof order](result-with-proof-order.md), [final messages block senders](final-messages-block-senders.md), [final messages block proofs](final-messages-block-proofs.md), [late subscriptions withhold a proof](late-subscriptions-withhold-proof.md), [slow links withhold a proof](slow-links-withhold-proof.md), [leg to answered call](leg-to-answered-call.md), [leg to resolved chain](leg-to-resolved-chain.md), [back-off of release 0.2](backoff-of-release-0-2.md), [relayed settled result](relayed-settled-result.md), [relayed result with proof](relayed-result-with-proof.md), [follower after poll](follower-after-poll.md), [leg to delayed answer](leg-to-delayed-answer.md), [advancing chains withhold a proof](advancing-chains-withhold-proof.md) |
-| Timers | [timeout before payment](timeout-before-payment.md), [poll misses payment](poll-misses-payment.md), [poll delays short timer](poll-delays-short-timer.md), [late timers](late-timers.md), [barrier starvation](barrier-starvation.md), [poll misses forwarded result](poll-misses-forwarded-result.md), [paused leader service time](paused-leader-service-time.md), [large commits stop timers](large-commits-stop-timers.md), [stall renews sessions](stall-renews-sessions.md), [long chain holds timers](long-chain-holds-timers.md) |
+| Timers | [timeout before payment](timeout-before-payment.md), [poll misses payment](poll-misses-payment.md), [poll delays short timer](poll-delays-short-timer.md), [late timers](late-timers.md), [barrier starvation](barrier-starvation.md), [poll misses forwarded result](poll-misses-forwarded-result.md), [paused leader service time](paused-leader-service-time.md), [large commits stop timers](large-commits-stop-timers.md), [stall renews sessions](stall-renews-sessions.md), [long chain holds timers](long-chain-holds-timers.md), [chunked backlog](chunked-backlog.md), [failover ends a backlog wait](failover-ends-backlog-wait.md) |
 | Retries and credit | [accumulating back-off](accumulating-backoff.md), [relayed upgrade rejection](relayed-upgrade-rejection.md), [rebuilt retries](rebuilt-retries.md), [cycle credit](cycle-credit.md), [shared lane credit](shared-lane-credit.md), [gaps after a refusal](gaps-after-a-refusal.md), [joined retry back-off](joined-retry-backoff.md), [credit cycle through promise](credit-cycle-through-promise.md), [retry hides unknown outcome](retry-hides-unknown-outcome.md), [retry hides outcome behind pipeline](retry-hides-outcome-behind-pipeline.md), [retry in cycle](retry-in-cycle.md), [retry error reads as unknown](retry-error-reads-as-unknown.md), [proofs multiply retries](proofs-multiply-retries.md), [backoff refuses upgrade](backoff-refuses-upgrade.md), [proofs rescan rejections](proofs-rescan-rejections.md) |
 | Quotas | [client memory](client-memory.md), [outcomes above the quota](outcomes-above-the-quota.md), [reservation deadlock](reservation-deadlock.md), [stored result quota](stored-result-quota.md), [deploy at client quota](deploy-at-client-quota.md), [hang at reply budget](hang-at-reply-budget.md), [fetches exhaust reply budget](fetches-exhaust-reply-budget.md), [calls hang far above quota](calls-hang-far-above-quota.md), [outcomes fill small disk](outcomes-fill-small-disk.md) |
-| Dead letters | [a large join skipped suspension](large-join-skips-suspension.md), [invalid arguments caused suspension](invalid-arguments-suspend.md), [dead letter contents](dead-letter-contents.md), [redelivery order](redelivery-order.md), [redelivered spawn](redelivered-spawn.md), [listed dead letters](listed-dead-letters.md), [redelivered pipelined spawn](redelivered-pipelined-spawn.md), [termination drops failed handler](termination-drops-failed-handler.md), [a redelivery under 0.2](redelivery-under-release-0-2.md), [a leg sent under 0.2](leg-sent-under-release-0-2.md), [fitting arguments suspend](fitting-arguments-suspend.md), [refusal stops redelivery](refusal-stops-redelivery.md) |
+| Dead letters | [a large join skipped suspension](large-join-skips-suspension.md), [invalid arguments caused suspension](invalid-arguments-suspend.md), [dead letter contents](dead-letter-contents.md), [redelivery order](redelivery-order.md), [redelivered spawn](redelivered-spawn.md), [listed dead letters](listed-dead-letters.md), [redelivered pipelined spawn](redelivered-pipelined-spawn.md), [termination drops failed handler](termination-drops-failed-handler.md), [a redelivery under 0.2](redelivery-under-release-0-2.md), [a leg sent under 0.2](leg-sent-under-release-0-2.md), [fitting arguments suspend](fitting-arguments-suspend.md), [refusal stops redelivery](refusal-stops-redelivery.md), [one-way tail call](one-way-tail-call.md), [a costly result suspends](costly-result-suspends.md) |
 | Upgrade checks | [idle records](idle-records.md), [changed messages](changed-messages.md), [misplaced fields](misplaced-fields.md), [skipped migrations](skipped-migrations.md), [migration by another type](migration-by-another-type.md), [shared entry defaults](shared-entry-defaults.md), [root replaces object](root-replaces-object.md), [clock defaults](clock-defaults.md), [growth after rollback](growth-after-rollback.md), [hidden types](hidden-types.md), [swapped positional fields](swapped-positional-fields.md), [root kind rollback](root-kind-rollback.md), [promised arguments](promised-arguments.md), [shared key variants](shared-key-variants.md), [trapping defaults](trapping-defaults.md), [extended defaults](extended-defaults.md), [variant rollback remedy](variant-rollback-remedy.md), [modules deployed under 0.2](modules-deployed-under-0-2.md), [renamed field in default](renamed-field-in-default.md), [strict promised arguments](strict-promised-arguments.md), [large records block rebuild](large-records-block-rebuild.md), [promised field moved](promised-field-moved.md), [defaults of invalid modules](defaults-of-invalid-modules.md), [large defaults](large-defaults.md), [large parameter defaults](large-parameter-defaults.md), [clock container default](clock-container-default.md), [derived default refused](derived-default-refused.md), [root moved after rollback](root-moved-after-rollback.md), [`None` key after a rollback](none-key-after-rollback.md), [root swapped after rollback](root-swapped-after-rollback.md), [extended large default refused](extended-large-default-refused.md), [tail call errors](tail-call-errors.md), [uncompared defaults](uncompared-defaults.md), [default changes between samples](default-changes-between-samples.md), [omitted default field changes](omitted-default-field-changes.md), [suspended default blocks upgrade](suspended-default-blocks-upgrade.md), [panicking default blocks upgrade](panicking-default-blocks-upgrade.md), [old watcher blocks upgrades](old-watcher-blocks-upgrades.md), [entry bound to root](entry-bound-to-root.md), [root slot count](root-slot-count.md), [one default blocks migrate](one-default-blocks-migrate.md), [migration omits handler marker](migration-omits-handler-marker.md), [migration reads root](migration-reads-root.md), [boxed default blocks migrate](boxed-default-blocks-migrate.md) |
 | SDK, testkit and examples | [ambiguous encodings](ambiguous-encodings.md), [wrapping modules](wrapping-modules.md), [testkit upgrade points](testkit-upgrade-points.md), [testkit cpu limit](testkit-cpu-limit.md), [settlement traps](settlement-traps.md), [escrow on lost contract](escrow-on-lost-contract.md) |
 | Deployments and rollouts | [interrupted deploy](interrupted-deploy.md), [repeated upgrade](repeated-upgrade.md), [rollout rollback](rollout-rollback.md), [rollout soak](rollout-soak.md), [deploy retry loop](deploy-retry-loop.md), [delayed reservation](delayed-reservation.md), [deploy after termination](deploy-after-termination.md), [deploy timeout while finishing](deploy-timeout-while-finishing.md), [deploy repeats successful run](deploy-repeats-successful-run.md), [delayed name binding](delayed-name-binding.md), [skipped target hides traps](skipped-target-hides-traps.md), [closed pipe repeats rollback](closed-pipe-repeats-rollback.md), [batch starts after abort](batch-starts-after-abort.md), [exiting canary reads as idle](exiting-canary-reads-as-idle.md) |
@@ -44,7 +44,7 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | Answers to keyed calls | [equal arguments conflict](equal-arguments-conflict.md), [key conflict after release](key-conflict-after-release.md), [refused resend](refused-resend.md), [stored invalid refusal](stored-invalid-refusal.md), [fetch overtakes keyed call](fetch-overtakes-keyed-call.md), [forgotten key waiters](forgotten-key-waiters.md), [outage refuses keyed call](outage-refuses-keyed-call.md), [outcome of reused key](outcome-of-reused-key.md), [repeat after deploy](repeat-after-deploy.md), [conflict reads as lost shard](conflict-reads-as-lost-shard.md), [lost shard denies keyed call](lost-shard-denies-keyed-call.md), [pipelined repeat behind large requests](pipelined-repeat-behind-large-requests.md), [replaced shard denies keyed call](replaced-shard-denies-keyed-call.md), [repeat during deploy](repeat-during-deploy.md), [None key conflict](none-key-conflict.md), [session limit refuses stored key](session-limit-refuses-stored-key.md), [unavailable shard denies a key](unavailable-shard-denies-key.md) |
 | Sessions | [reused sequence numbers](reused-sequence-numbers.md), [reopened session timeout](reopened-session-timeout.md), [raw gRPC races](raw-grpc-races.md), [abandoned http watches](abandoned-http-watches.md), [abandoned calls leak sessions](abandoned-calls-leak-sessions.md), [imports block session](imports-block-session.md), [delayed session open](delayed-session-open.md), [recount misreads receipt](recount-misreads-receipt.md) |
 | Rust client | [cleanup of shared sessions](cleanup-of-shared-sessions.md), [dropped client cancels calls](dropped-client-cancels-calls.md), [starved keep-alive](starved-keep-alive.md), [slow link](slow-link.md), [drop after release](drop-after-release.md), [drop releases keyed result](drop-releases-keyed-result.md), [argument map](rust-argument-map.md), [imports block session](rust-imports-block-session.md), [call output failure](call-output-failure.md), [drop releases unread import](drop-releases-unread-import.md) |
-| Python client | [keyed session exit](python-keyed-session-exit.md), [fenced python discards](fenced-python-discards.md), [missing key](python-missing-key.md), [pending operations](python-pending-operations.md), [interrupt](python-interrupt.md), [fork](python-fork.md), [cancelled await](python-cancelled-await.md), [token unknown to one node](token-unknown-to-one-node.md), [stale node of two](stale-node-of-two.md), [python reopen discards pending result](python-reopen-discards-pending-result.md), [python predecessor results](python-predecessor-results.md), [pending import blocks release](pending-import-blocks-release.md), [python reopen fences keyed call](python-reopen-fences-keyed-call.md), [dataclass fields](python-dataclass-fields.md), [close hides unsaved calls](python-close-hides-unsaved-calls.md), [left session keys](python-left-session-keys.md), [python dropped session](python-dropped-session.md), [python mapping dataclass](python-mapping-dataclass.md), [python nested sets](python-nested-sets.md), [UserDict dataclass](python-user-dict-dataclass.md), [close hides refused calls](python-close-hides-refused-calls.md) |
+| Python client | [keyed session exit](python-keyed-session-exit.md), [fenced python discards](fenced-python-discards.md), [missing key](python-missing-key.md), [pending operations](python-pending-operations.md), [interrupt](python-interrupt.md), [fork](python-fork.md), [cancelled await](python-cancelled-await.md), [token unknown to one node](token-unknown-to-one-node.md), [stale node of two](stale-node-of-two.md), [python reopen discards pending result](python-reopen-discards-pending-result.md), [python predecessor results](python-predecessor-results.md), [pending import blocks release](pending-import-blocks-release.md), [python reopen fences keyed call](python-reopen-fences-keyed-call.md), [dataclass fields](python-dataclass-fields.md), [close hides unsaved calls](python-close-hides-unsaved-calls.md), [left session keys](python-left-session-keys.md), [python dropped session](python-dropped-session.md), [python mapping dataclass](python-mapping-dataclass.md), [python nested sets](python-nested-sets.md), [UserDict dataclass](python-user-dict-dataclass.md), [close hides refused calls](python-close-hides-refused-calls.md), [route resets hold a client](route-resets-hold-python.md) |
 | Founding and sole voters | [reinstalled founders](reinstalled-founders.md), [old sole voter](old-sole-voter.md), [undetected copies](undetected-copies.md), [unstarted node](unstarted-node.md), [first election count](first-election-count.md) |
 | Membership and routing | [two voter disk loss](two-voter-disk-loss.md), [recreated voter](recreated-voter.md), [unknown peer addresses](unknown-peer-addresses.md), [client endpoints](client-endpoints.md), [relayed responses](relayed-responses.md), [cut-off node holds HTTP](cut-off-node-holds-http.md), [delayed control requests](delayed-control-requests.md), [stale map answers](stale-map-answers.md), [move across failed link](move-across-failed-link.md) |
 | `vouch` | [vouch on old disk](vouch-on-old-disk.md), [vouch on copied sole voter](vouch-on-copied-sole-voter.md), [vouch without permit](vouch-without-permit.md), [vouch of release 0.2](vouch-of-release-0.2.md), [refused overrides](refused-overrides.md), [delayed vouch](delayed-vouch.md) |

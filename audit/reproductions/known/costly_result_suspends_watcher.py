@@ -1,0 +1,41 @@
+"""A counterparty's answer must not suspend a watcher that has `on_trap = suspend`.
+
+The counterparty returns 300 KB that take over 32 MiB when decoded. With `--rejection` it fails with causes of just
+under 2 MiB, which the watcher passes on with `resolver.settle`. The control's answers are a tenth as large.
+"""
+
+import json
+import sys
+
+from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
+
+MAX_RESULT_BYTES = 2 << 20
+
+
+def reproduce():
+    module, cluster = build_module("statement_reader"), Cluster()
+    for name in ("escrow", "peer"):
+        cluster.deploy_component(name, module)
+    divisor = 10 if IS_CONTROL else 1
+    if "--rejection" in sys.argv:
+        method, arguments = "request_quote", {"error_count": 2, "byte_count": (MAX_RESULT_BYTES // 2 - 32) // divisor}
+    else:
+        method, arguments = "request_statement", {"line_count": 300_000 // divisor}
+    arguments = json.dumps({"peer": refer_to("peer"), **arguments})
+    cluster.run_command("call", "escrow", method, arguments, "--timeout", 3)
+
+    def find_suspension(name):
+        lines = cluster.run_command("inspect", name).stdout.splitlines()
+        return next((line for line in lines if "suspended" in line), None)
+
+    suspension = wait_until(lambda: find_suspension("escrow"), 3)
+    assert not find_suspension("peer"), f"the answer itself exceeded a limit: {find_suspension('peer')}"
+    if not suspension:
+        assert cluster.call_method("escrow", "get_events"), "the handler did not run"
+        return False, "the handler ran"
+    cluster.run_command("resume", "escrow")
+    is_suspended_again = bool(wait_until(lambda: find_suspension("escrow"), 3))
+    return True, f"{suspension} {is_suspended_again=}"
+
+
+run_reproduction(reproduce)

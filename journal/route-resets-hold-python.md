@@ -1,0 +1,12 @@
+# Route resets keep a Python client on a partitioned node
+
+**Found by** a model acting as tester, on real processes, from timeouts in `known/random_proof_paths`.
+
+**Symptom.** A shard's three replicas were partitioned from four other nodes. In both runs, 7 of 24 clients got no answer until the partition ended after 42 s, although they could reach every node.
+
+**Cause.** A node that cannot reach the shard sends a route reset every 3 s, and `_rewind_queue` clears `ack_deadline` for each. The first timeout of 2 s fits between two resets.
+`handle_stream_loss` then doubles it to 4 s, so it never expires again.
+
+**Open.** No fix was attempted. A reset could leave the deadline running. The Rust client was not tested.
+
+**Test.** `known/route_resets_hold_python_client`, an expected failure.
