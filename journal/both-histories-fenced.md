@@ -6,4 +6,4 @@
 - **Fix:** A recovering replica with more forced recoveries no longer yields once a member has sent it a Raft message. No recovering member sends one, so its group has not been down as a whole. It [fences the other history](running-survivor-displaced.md) instead.
 - **Rejected, not built:** Exempting every recovering replica that has other voters. A forced group that returns late would then displace the history that has served since.
 - **Tests:** `known/both_histories_are_fenced`, also with `--kill`, and `forced_group_without_a_quorum_fences_the_old_voters`. `late_survivor_of_a_grown_group_is_fenced_by_the_old_voters` guards the late return.
-- **What remains:** A follower that hears the other leader before any running member of its own group is still fenced. No test shows that order.
+- **The other order:** A follower that heard the other leader before any running member of its own group was still fenced. It now prevails if its stored map [records its forced recovery](restart-reverses-fence.md#before-any-contact), which shows that the other history cannot have served since with that map. `recovering_follower_of_a_recorded_history_is_not_fenced_by_the_old_leader` shows that order. Without a record, the follower is still fenced.

@@ -7,4 +7,13 @@
 - **Rejected, not built:** Letting a recovering replica prevail over a leader with fewer forced recoveries. A survivor that returns after a week would then displace the history that has served since.
 - **Tests:** `known/restart_reverses_fence` and `fence_survives_a_restart_until_its_replica_is_forced`.
 - **Cost:** When an operator chooses the fenced history, its other replicas stay fenced, and their nodes must be wiped.
-- **What remains:** If such voters return while the survivor is down or still recovering, nothing fences them, and they serve. While it is down, their logs cannot show that it was forced. The survivor used to wait unreported. It now answers their removal, so their leader fences it and status names it (`restarted_survivor_is_fenced_by_the_voters_that_replaced_it`). Its writes are kept, but not served, so `--before-contact` is expected to fail.
+
+## Before any contact
+
+- **How it showed:** If such voters returned while the survivor was down or still recovering, nothing had fenced them. They served their old state, and fenced the survivor.
+- **Cause:** Their logs cannot show that the survivor was forced, and nothing else recorded it.
+- **Fix:** The cluster map records each shard's forced-recovery count, which its leader reports. A replica with a lower count does not campaign, and steps down. A recovering replica with the recorded count fences it. Two waits close the races: a forced shard serves only once its own map has the record, and a restarted node only once it has compared maps with its neighbours and the control group's nodes.
+- **Rejected, not built:** Fencing a replica on the map's word alone, because it may be the survivor on a rolled-back disk, which must still follow. Unbounded waits, because restarts and `force-recover` must work while the control group is down.
+- **Tests:** `known/restart_reverses_fence --before-contact`, and `crates/host/tests/cluster/two_histories.rs`.
+- **Cost:** Each wait takes at most 3 s. If the survivor is then lost, the old voters need a `force-recover` of their own.
+- **What remains:** Old voters that reach no node with the record receive the same packets as a healthy shard that restarts during a partition, so they serve. If the control group was down from the forced recovery until they return, no record exists, and they fence a recovering survivor.

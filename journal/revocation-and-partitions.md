@@ -16,6 +16,7 @@ So any time limit that ends the second case also refuses every valid token in th
 |---|---|
 | A lease from the control group | An outage of three nodes would stop every healthy shard. |
 | Refuse tokens after a time without any peer | It misses two nodes that are cut off together. It also refuses `status`, `vouch` and `force-recover` on a last survivor, which need it most. |
+| The same, but only for tokens other than an operator's | It leaves the most powerful token unbounded, and stops the metrics and dashboard of a node exactly while it is cut off. |
 | Expiring tokens | Every client would have to renew them, through the control group. |
 | `token revoke` tells each node through its client address | It misses a node that the operator cannot reach. The node cannot verify the claim either, so a revoked operator token could make it refuse valid ones. |
 

@@ -53,7 +53,9 @@ def reproduce() -> tuple[bool, str]:
     else:
         for node in old_voters:
             cluster.start_node(node)
-        print("fenced:", wait_until(lambda: count_fenced_replicas() == len(old_voters), 20, 1))
+        if not wait_until(lambda: count_fenced_replicas() == len(old_voters), 90, 1):
+            cluster.print_status()
+            return True, f"status names only {count_fenced_replicas()} of {old_voters=} as fenced"
         cluster.print_status()
         totals += [cluster.call_method("counter", "increment", amount=1) for _ in range(5)]
     if not IS_CONTROL and not IS_BEFORE_CONTACT:

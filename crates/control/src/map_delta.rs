@@ -23,6 +23,8 @@ pub(crate) enum MapChange {
     Format { version: FormatVersion, is_held: bool },
     UpgradedNode(NodeId, Option<FormatVersion>),
     TokenClient(TokenId, Option<ClientId>),
+    ForcedRecoveryCount(ShardId, Option<u64>),
+    FencedShards(NodeId, Option<BTreeSet<ShardId>>),
 }
 
 impl MapChange {
@@ -53,6 +55,10 @@ impl MapChange {
                 set_entry(&mut map.format.upgraded_nodes, node, version)
             }
             Self::TokenClient(token, client) => set_entry(&mut map.token_clients, token, client),
+            Self::ForcedRecoveryCount(shard, count) => {
+                set_entry(&mut map.forced_recovery_counts, shard, count)
+            }
+            Self::FencedShards(node, shards) => set_entry(&mut map.fenced_shards, node, shards),
         }
     }
 }
@@ -94,6 +100,12 @@ impl MapDelta {
                 MapChange::UpgradedNode,
             ))
             .chain(diff_entries(&base.token_clients, &next.token_clients, MapChange::TokenClient))
+            .chain(diff_entries(
+                &base.forced_recovery_counts,
+                &next.forced_recovery_counts,
+                MapChange::ForcedRecoveryCount,
+            ))
+            .chain(diff_entries(&base.fenced_shards, &next.fenced_shards, MapChange::FencedShards))
             .collect();
         Self { base_version: base.version, changes }
     }

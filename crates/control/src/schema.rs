@@ -144,6 +144,8 @@ pub fn encode_element_suffix(change: &MapChange) -> Vec<u8> {
         MapChange::Format { .. } => (8, 0),
         MapChange::UpgradedNode(node, _) => (9, node.0.into()),
         MapChange::TokenClient(token, _) => (10, token.0),
+        MapChange::ForcedRecoveryCount(shard, _) => (11, shard.0.into()),
+        MapChange::FencedShards(node, _) => (12, node.0.into()),
     };
     [&[kind][..], &id.to_be_bytes()].concat()
 }

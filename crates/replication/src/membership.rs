@@ -145,15 +145,18 @@ impl Membership {
 
     /// Whether neither of two committed memberships succeeds the other, which only a forced
     /// recovery can cause. Within one history a removed member never returns, and only a forced
-    /// recovery skips serials.
+    /// recovery skips serials. A forced history also counts as diverged from one whose count is higher
+    /// by over 1, which may have been forced from a survivor that had missed it.
     pub fn has_diverged_from(&self, other: &Self) -> bool {
         let (older, newer) =
             if self.position < other.position { (self, other) } else { (other, self) };
         let forced_count = count_forced_recoveries(older.position.term);
-        let has_other_serial_range = forced_count > 0
-            && forced_count == count_forced_recoveries(newer.position.term)
-            && older.last_serial.0.abs_diff(newer.last_serial.0) >= MAX_UNKNOWN_SERIAL_COUNT;
-        has_other_serial_range || newer.iter_members().any(|(member, _)| older.has_removed(member))
+        let has_other_survivor = match count_forced_recoveries(newer.position.term) - forced_count {
+            0 => older.last_serial.0.abs_diff(newer.last_serial.0) >= MAX_UNKNOWN_SERIAL_COUNT,
+            difference => difference > 1,
+        };
+        (forced_count > 0 && has_other_survivor)
+            || newer.iter_members().any(|(member, _)| older.has_removed(member))
     }
 
     pub fn has_more_forced_recoveries_than(&self, other: &Self) -> bool {

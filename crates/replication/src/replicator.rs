@@ -148,6 +148,14 @@ impl Replicator {
         }
     }
 
+    /// Reports that some history of the group has had `count` forced recoveries. The local replica
+    /// does not lead if its own has had fewer.
+    pub fn set_recorded_recovery_count(&mut self, now: MonotonicTime, shard: ShardId, count: u64) {
+        if let Some((replica, environment)) = self.get_replica_mut(now, shard) {
+            replica.set_recorded_recovery_count(environment, count);
+        }
+    }
+
     /// Sets the successor that the local replica chooses among equally suitable ones.
     pub fn set_preferred_leader(&mut self, now: MonotonicTime, shard: ShardId, node: NodeId) {
         if let Some((replica, _)) = self.get_replica_mut(now, shard) {

@@ -41,6 +41,7 @@ pub enum WaitReason {
     IntactLogs { nodes: BTreeSet<NodeId> },
     PossibleMembers,
     DivergedHistory { leader: NodeId },
+    ForcedSurvivor,
 }
 
 /// Why a replica has refused an operator's override. It is unchanged.
@@ -100,6 +101,10 @@ impl fmt::Display for WaitReason {
                 "an operator: `force-recover` has left two histories, and node {leader} led the \
                  other one. This replica is fenced, and may hold the only copy of confirmed writes. \
                  See \"Two histories of one shard\" in docs/operations.md"
+            ),
+            Self::ForcedSurvivor => formatter.write_str(
+                "the replica that `force-recover` chose, whose confirmed writes this one may lack; \
+                 start its node, or run `vatwork cluster force-recover` again if it is lost",
             ),
             Self::Leader => formatter.write_str("a leader"),
             Self::IntactLogs { nodes } => write!(

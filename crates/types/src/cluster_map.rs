@@ -31,6 +31,13 @@ pub struct ClusterMap {
     /// The valid tokens whose client's ID is not their own.
     #[serde(default)]
     pub token_clients: BTreeMap<TokenId, ClientId>,
+    /// The highest forced-recovery count that a leader of each shard has reported, unless it is 0.
+    /// A replica whose history has a lower one does not lead.
+    #[serde(default)]
+    pub forced_recovery_counts: BTreeMap<ShardId, u64>,
+    /// The shards whose replica on each node is fenced, so that the node can hold no other.
+    #[serde(default)]
+    pub fenced_shards: BTreeMap<NodeId, BTreeSet<ShardId>>,
 }
 
 impl ClusterMap {
@@ -45,6 +52,14 @@ impl ClusterMap {
     /// The client of a valid `token`. It never changes.
     pub fn get_client_id(&self, token: TokenId) -> ClientId {
         self.token_clients.get(&token).copied().unwrap_or(ClientId(token.0))
+    }
+
+    pub fn get_forced_recovery_count(&self, shard: ShardId) -> u64 {
+        self.forced_recovery_counts.get(&shard).copied().unwrap_or(0)
+    }
+
+    pub fn is_replica_fenced(&self, shard: ShardId, node: NodeId) -> bool {
+        self.fenced_shards.get(&node).is_some_and(|shards| shards.contains(&shard))
     }
 
     /// Whether a majority of the last reported membership of `placement` is up.
@@ -76,7 +91,7 @@ impl ClusterMap {
     pub fn iter_node_shards(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
         self.shards
             .iter()
-            .filter(move |(_, placement)| placement.iter_nodes().any(|member| member == node))
+            .filter(move |(_, placement)| placement.contains_node(node))
             .map(|(&shard, _)| shard)
     }
 }
@@ -125,6 +140,10 @@ impl ShardPlacement {
 
     pub fn is_moving(&self) -> bool {
         !self.previous_replicas.is_empty()
+    }
+
+    pub fn contains_node(&self, node: NodeId) -> bool {
+        self.replicas.contains(&node) || self.previous_replicas.contains(&node)
     }
 
     /// Every node that may hold a replica.

@@ -139,6 +139,11 @@ pub struct ReplicaSummary {
 }
 
 impl ReplicaSummary {
+    /// Whether the replica's history has diverged from the one that serves.
+    pub fn is_fenced(&self) -> bool {
+        self.waiting_for.as_ref().is_some_and(|reason| reason.contains("is fenced"))
+    }
+
     /// Whether the replica, if it leads, serves its shard.
     fn can_serve(&self) -> bool {
         self.waiting_for.is_none() && !self.stalls.iter().any(|stall| stall.queue.stops_shard())

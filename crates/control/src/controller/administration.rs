@@ -184,6 +184,7 @@ impl Controller {
         self.map.nodes.remove(&node);
         self.map.down_nodes.remove(&node);
         self.map.draining_nodes.remove(&node);
+        self.map.fenced_shards.remove(&node);
         self.map.removed_nodes.insert(node);
         self.reports.remove(&node);
         self.health.reset_node(node);

@@ -353,8 +353,26 @@ impl Controller {
         for (shard, voters) in report.unlisted_shards {
             self.relist_shard(shard, node, voters);
         }
-        for (shard, MembershipReport { voters, target_version }) in report.memberships {
+        match report.fenced_shards {
+            Some(shards) if shards.is_empty() => _ = self.map.fenced_shards.remove(&node),
+            Some(shards) => _ = self.map.fenced_shards.insert(node, shards),
+            None => {}
+        }
+        for (shard, membership) in report.memberships {
+            let MembershipReport { voters, target_version, forced_recovery_count } = membership;
             let Some(mut placement) = self.map.shards.get(&shard).cloned() else { continue };
+            let recorded_count = self.map.get_forced_recovery_count(shard);
+            if forced_recovery_count < recorded_count {
+                continue;
+            }
+            if forced_recovery_count > recorded_count {
+                tracing::warn!(%shard, %node, forced_recovery_count, "recording a forced recovery");
+                self.map.forced_recovery_counts.insert(shard, forced_recovery_count);
+            }
+            // A forced survivor can be on any node. Routing finds it only through the placement.
+            let is_unlisted_survivor = forced_recovery_count > 0
+                && target_version >= placement.target_version
+                && !placement.contains_node(node);
             placement.founders.clear();
             let unreachable_target = (placement.replicas.difference(&voters).copied())
                 .find(|target| placement.is_moving() && report.unreachable_peers.contains(target));
@@ -363,7 +381,7 @@ impl Controller {
             // Until the group has recorded the target, a leader can still adopt an earlier one.
             if placement.replicas == voters && placement.target_version == target_version {
                 placement.previous_replicas.clear();
-            } else if !self.map.has_quorum(&placement) {
+            } else if is_unlisted_survivor || !self.map.has_quorum(&placement) {
                 // The group has a leader after all, so it can be repaired from its actual voters.
                 placement.previous_replicas = voters;
             }

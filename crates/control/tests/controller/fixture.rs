@@ -47,6 +47,7 @@ pub fn create_membership_report(placement: &ShardPlacement) -> MembershipReport 
     MembershipReport {
         voters: placement.replicas.clone(),
         target_version: placement.target_version,
+        forced_recovery_count: 0,
     }
 }
 

@@ -7,6 +7,7 @@ use std::{
 };
 
 use vatwork_control::{INITIAL_MAP_VERSION, MembershipReport, NodeReport};
+use vatwork_replication::count_forced_recoveries;
 use vatwork_types::{NodeId, Now, ShardId, cluster_map::NodeDescriptor, status::ReplicaRole};
 
 use super::Host;
@@ -80,12 +81,13 @@ impl Host {
             map.shards.get(shard).is_some_and(|next| next.is_dedicated != previous.is_dedicated)
         });
         // The control group cannot restart without the addresses of its voters, and a sole voter
-        // on an old disk relies on its peers' maps. A restarted node checks tokens and places spawns
-        // by its stored map. Other changes are stored periodically, since losing them costs only time.
+        // on an old disk relies on its peers' maps. A restarted node checks tokens, places spawns
+        // and orders histories by its stored map. Other changes are stored periodically, since losing them costs only time.
         if has_sole_replica_changed
             || has_dedication_changed
             || map.tokens != previous_map.tokens
             || map.revoked_tokens != previous_map.revoked_tokens
+            || map.forced_recovery_counts != previous_map.forced_recovery_counts
             || map.nodes != previous_map.nodes
             || map.removed_nodes != previous_map.removed_nodes
         {
@@ -212,25 +214,35 @@ impl Host {
                     && !map.down_nodes.contains(peer)
             })
             .collect();
-        let is_changing = |shard| {
+        let is_changing = |shard, forced_recovery_count| {
             map.shards.get(&shard).is_some_and(|placement| {
-                placement.is_forming() || placement.is_moving() || !map.has_quorum(placement)
+                placement.is_forming()
+                    || placement.is_moving()
+                    || !map.has_quorum(placement)
+                    || forced_recovery_count > map.get_forced_recovery_count(shard)
+                    || (forced_recovery_count > 0 && !placement.contains_node(node))
             })
         };
         let WorkerSummary { replicas, unlisted_shards, .. } = self.workers.get_summary();
+        let fenced_replicas = replicas.iter().filter(|replica| replica.is_fenced());
+        let fenced_shards = Some(BTreeSet::from_iter(fenced_replicas.map(|replica| replica.shard)))
+            .filter(|shards| shards.iter().ne(map.fenced_shards.get(&node).into_iter().flatten()));
         let memberships: BTreeMap<_, _> = replicas
             .into_iter()
-            .filter(|replica| replica.role == ReplicaRole::Leader && is_changing(replica.shard))
+            .filter(|replica| replica.role == ReplicaRole::Leader)
             .map(|replica| {
                 let (voters, target_version) = (replica.voters, replica.target_version);
-                (replica.shard, MembershipReport { voters, target_version })
+                let forced_recovery_count = count_forced_recoveries(replica.term);
+                (replica.shard, MembershipReport { voters, target_version, forced_recovery_count })
             })
+            .filter(|(shard, membership)| is_changing(*shard, membership.forced_recovery_count))
             .collect();
         let newest_version = self.config.formats.newest_version;
         if unreachable_peers.is_empty()
             && map.format.get_newest_version(node) == newest_version
             && memberships.is_empty()
             && unlisted_shards.is_empty()
+            && fenced_shards.is_none()
             && delivery_rates.is_empty()
             && !map.down_nodes.contains(&node)
         {
@@ -243,6 +255,7 @@ impl Host {
             unreachable_peers,
             memberships,
             unlisted_shards,
+            fenced_shards,
             delivery_rates,
             newest_version: Some(newest_version),
         };

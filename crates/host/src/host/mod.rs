@@ -5,6 +5,7 @@ mod cluster_version;
 mod eligibility;
 mod fork;
 mod founding;
+mod map_refresh;
 mod membership;
 mod overrides;
 mod relaying;
@@ -95,6 +96,8 @@ pub struct Host {
     founding: founding::Founding,
     overrides: overrides::Overrides,
     possible_members: sole_voters::PossibleMembers,
+    /// `Some` while a restarted node compares its map with those of these peers.
+    map_refresh_peers: Option<BTreeSet<NodeId>>,
     announced_addresses: BTreeMap<NodeId, addresses::AnnouncedAddress>,
     /// No other map is requested before this time, unless the requested one arrives.
     map_request_deadline: MonotonicTime,
@@ -142,6 +145,7 @@ impl Host {
             founding: founding::Founding::new(&config, map_cache.get_map()),
             overrides: Default::default(),
             possible_members: Default::default(),
+            map_refresh_peers: None,
             announced_addresses: BTreeMap::new(),
             map_cache,
             cluster_version,
@@ -170,6 +174,9 @@ impl Host {
             config,
         };
         host.send_cluster_version(now);
+        if !stored_shards.is_empty() {
+            host.start_map_refresh(now);
+        }
         for shard in stored_shards {
             host.workers.send_command(now, shard, Command::OpenReplica(shard));
         }
@@ -243,6 +250,7 @@ impl Host {
             self.handle_tick(now);
         }
         self.handle_relay_timeouts(now);
+        self.advance_map_refresh(now);
         let outputs = self.workers.run_inline_turn(&read_clock);
         let now = read_clock();
         self.handle_worker_outputs(now, outputs);

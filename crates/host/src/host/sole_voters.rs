@@ -34,6 +34,11 @@ impl Host {
         self.config.is_disk_copied
     }
 
+    /// Whether a peer's last packet had a map version above this node's.
+    pub(super) fn has_peer_with_newer_map(&self) -> bool {
+        !self.possible_members.newer_map_versions.is_empty()
+    }
+
     /// Must precede the messages of the packet with `version`, which may answer a sole voter.
     pub(super) fn record_peer_map_version(&mut self, now: Now, peer: NodeId, version: u64) {
         let versions = &mut self.possible_members.newer_map_versions;

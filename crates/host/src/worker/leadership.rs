@@ -1,8 +1,10 @@
 //! Creates the state machine of each shard that a worker comes to lead, and transfers leaderships.
 
+use std::time::Duration;
+
 use vatwork_control::Controller;
 use vatwork_kernel::{Kernel, KernelConfig, ShardLoader};
-use vatwork_replication::count_forced_recoveries;
+use vatwork_replication::{OverrideError, count_forced_recoveries};
 use vatwork_types::{Now, ShardId, cluster_map::ClusterMap};
 
 use super::{Event, Leader, Machine, Worker, cuts::Cuts};
@@ -11,12 +13,33 @@ use crate::HostConfig;
 /// A shard's epochs start at a random number, so that a cluster that is installed again on empty
 /// machines does not repeat its names. Epochs then take 4 bytes: `journal/founding.md`.
 const EPOCH_ORIGIN_COUNT: u64 = 1 << 28;
+/// How long a forced shard waits for the map to record its forced recovery, which stops every earlier
+/// history from serving. It then serves anyway, because the control group may be down.
+const RECORDING_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Worker {
+    pub(super) fn force_sole_voter(
+        &mut self,
+        now: Now,
+        shard: ShardId,
+    ) -> Result<(), OverrideError> {
+        self.replicator.force_sole_voter(now.monotonic, shard)?;
+        if shard != ShardId::CONTROL {
+            self.recording_deadlines.insert(shard, now.monotonic + RECORDING_TIMEOUT);
+        }
+        Ok(())
+    }
+
     pub(super) fn start_leaders(&mut self, now: Now) {
-        let startable = self
-            .pending_terms
-            .extract_if(.., |&shard, _| is_permanent(shard, &self.map, &self.config));
+        if self.is_map_stale {
+            return;
+        }
+        self.recording_deadlines.retain(|_, deadline| *deadline > now.monotonic);
+        let startable = self.pending_terms.extract_if(.., |&shard, &mut term| {
+            let is_recording = self.recording_deadlines.contains_key(&shard)
+                && self.map.get_forced_recovery_count(shard) < count_forced_recoveries(term);
+            !is_recording && is_permanent(shard, &self.map, &self.config)
+        });
         for (shard, term) in startable.collect::<Vec<_>>() {
             let mut leader = Leader::new(
                 shard,

@@ -67,6 +67,10 @@ pub struct Worker {
     former_leader_cuts: Vec<Cuts>,
     /// The term of each leadership whose state machine has not been created yet.
     pending_terms: BTreeMap<ShardId, u64>,
+    /// See [`Command::SetMapStale`].
+    is_map_stale: bool,
+    /// Until then, the leader of a shard that was forced here waits for the map to record that.
+    recording_deadlines: BTreeMap<ShardId, MonotonicTime>,
     shard_scheduler: ShardScheduler,
     failback: Failback,
     migrations: Migrations,
@@ -106,6 +110,8 @@ impl Worker {
             former_leader_cuts: Vec::new(),
             disk_spaces: Arc::default(),
             pending_terms: BTreeMap::new(),
+            is_map_stale: false,
+            recording_deadlines: BTreeMap::new(),
             shard_scheduler: ShardScheduler::default(),
             failback: Failback::default(),
             migrations: Migrations::new(config.formats.oldest_version),
@@ -200,6 +206,10 @@ impl Worker {
                     );
                 }
             }
+            Command::SetMapStale(is_stale) => {
+                self.is_map_stale = is_stale;
+                self.start_leaders(now);
+            }
             Command::BootstrapGroup { shard, is_disk_current } => {
                 self.bootstrap_group(now, shard, is_disk_current)
             }
@@ -213,7 +223,7 @@ impl Worker {
                         self.replicator.vouch_for_disk(now.monotonic, shard, is_disk_copied)
                     }
                     OverrideKind::ForceSoleVoter => {
-                        self.replicator.force_sole_voter(now.monotonic, shard).map(|()| true)
+                        self.force_sole_voter(now, shard).map(|()| true)
                     }
                 };
                 self.events.push(Event::OverrideFinished { override_id, shard, result });
@@ -241,6 +251,7 @@ impl Worker {
                 self.uncompiled_modules.retain(|&module| is_compiling(&*self.engine, module));
                 self.expire_cuts(now);
                 self.sample_queue_heads();
+                self.start_leaders(now);
                 self.transfer_leaderships(now);
                 self.is_summary_stale = true;
             }
@@ -311,6 +322,8 @@ impl Worker {
         for kernel in iter_kernels(&mut self.leaders) {
             set_kernel_shards(kernel, &self.map, &self.config);
         }
+        // The map may have ended a pending leadership.
+        self.handle_replication_events(now);
         self.start_leaders(now);
     }
 
@@ -340,6 +353,8 @@ impl Worker {
                 &placement.replicas,
             );
             self.replicator.set_preferred_leader(now.monotonic, shard, placement.preferred_leader);
+            let count = self.map.get_forced_recovery_count(shard);
+            self.replicator.set_recorded_recovery_count(now.monotonic, shard, count);
         }
     }
 

@@ -37,6 +37,8 @@ pub enum Command {
         nodes: BTreeSet<NodeId>,
         is_complete: bool,
     },
+    /// While this is true, the map may lack a forced recovery, so no state machine starts.
+    SetMapStale(bool),
     BootstrapGroup {
         shard: ShardId,
         /// The node cannot have lost a replica of `shard`.

@@ -21,3 +21,4 @@ mod requests;
 mod setup;
 mod stalls;
 mod starvation;
+mod two_histories;

@@ -7,14 +7,15 @@
 //!
 //! A replica of the history with more forced recoveries acts as its leader would, unless it is
 //! recovering and knows of no member that is not. Its whole group may then have been down while
-//! the other history served.
+//! the other history served. That exception does not apply once the cluster map has recorded its
+//! forced recovery, because a history that the map supersedes elects no leader.
 
 use std::collections::BTreeSet;
 
 use vatwork_storage::create_fence_record;
 use vatwork_types::NodeId;
 
-use super::Replica;
+use super::{Replica, count_forced_recoveries};
 use crate::{
     environment::Environment,
     membership::{Address, Membership, Serial},
@@ -24,6 +25,32 @@ use crate::{
 impl Replica {
     pub(super) fn is_fenced(&self) -> bool {
         self.fencing_leader.is_some()
+    }
+
+    pub fn set_recorded_recovery_count(&mut self, environment: &mut Environment, count: u64) {
+        self.recorded_recovery_count = self.recorded_recovery_count.max(count);
+        if self.is_leader() && self.is_superseded() {
+            tracing::error!(shard = %self.shard, "stepping down: another replica has been forced");
+            self.step_down(environment);
+            self.schedule_immediate_step();
+        }
+    }
+
+    /// Whether the log and the membership both lack a recorded forced recovery. Such a replica can
+    /// still follow: it may be the survivor on a rolled-back disk.
+    pub(super) fn is_superseded(&self) -> bool {
+        let term = self.membership.position.term.max(self.get_last_position().term);
+        count_forced_recoveries(term) < self.recorded_recovery_count
+    }
+
+    /// What forcing this replica adds to its count, so that it supersedes every recorded history.
+    /// If it has missed one, it skips a value, by which that history knows that it has diverged.
+    pub(super) fn get_recovery_count_step(&self) -> u64 {
+        match self.recorded_recovery_count.saturating_sub(count_forced_recoveries(self.get_term()))
+        {
+            0 => 1,
+            missed_count => missed_count + 2,
+        }
     }
 
     /// Handles every message to a fenced replica, and any that carries a diverged membership.
@@ -56,13 +83,17 @@ impl Replica {
             return false;
         }
         let is_from_leader = matches!(body, Body::DivergedLeader(_) | Body::Invitation(_));
+        let is_other_superseded =
+            count_forced_recoveries(membership.position.term) < self.recorded_recovery_count;
         // Equal counts are left to leaders: a follower's membership may be too old to order them.
         let is_prevailing = self.membership.has_more_forced_recoveries_than(membership)
-            && (!self.recovery.is_recovering() || self.recovery.has_active_peer());
-        if is_from_leader
+            && (!self.recovery.is_recovering()
+                || self.recovery.has_active_peer()
+                || (is_other_superseded && !self.is_superseded()));
+        let yields_to_leader = is_from_leader
             && !is_prevailing
-            && (self.recovery.is_recovering() || !self.membership.has_priority_over(membership))
-        {
+            && (self.recovery.is_recovering() || !self.membership.has_priority_over(membership));
+        if yields_to_leader || (self.is_superseded() && !is_other_superseded) {
             self.fence_replica(environment, sender.node);
         } else if self.is_leader() || is_prevailing {
             self.announce_leadership(environment, sender.node, membership);

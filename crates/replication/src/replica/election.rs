@@ -186,6 +186,7 @@ impl Replica {
     pub(super) fn can_campaign(&self) -> bool {
         self.is_log_durable()
             && self.membership.is_voter(self.address)
+            && !self.is_superseded()
             && self.recovery.permits_vote(self.get_last_position())
     }
 

@@ -52,6 +52,8 @@ pub(crate) struct Replica {
     recovery: Recovery,
     /// The leader of a diverged history that has fenced this replica.
     fencing_leader: Option<NodeId>,
+    /// The highest forced-recovery count that the host knows any history of the group to have.
+    recorded_recovery_count: u64,
     election: Election,
     /// The default unless this replica leads.
     leadership: Leadership,
@@ -230,6 +232,9 @@ impl Replica {
     fn get_wait_reason(&self) -> Option<WaitReason> {
         if let Some(leader) = self.fencing_leader {
             return Some(WaitReason::DivergedHistory { leader });
+        }
+        if self.is_superseded() && self.get_leader().is_none() {
+            return Some(WaitReason::ForcedSurvivor);
         }
         if !self.has_state && !self.recovery.is_recovering() {
             let snapshot = self.incoming_snapshot.as_ref();

@@ -19,7 +19,8 @@ use crate::{
 /// Far more terms than elections can use up.
 const MAX_UNKNOWN_TERM_COUNT: u64 = 1 << 32;
 
-/// How often a group had been forced to a sole voter when `term` began.
+/// How often a group had been forced to a sole voter when `term` began. A survivor that had missed a
+/// forced recovery skips a value.
 pub fn count_forced_recoveries(term: u64) -> u64 {
     term / MAX_UNKNOWN_TERM_COUNT
 }
@@ -123,6 +124,7 @@ impl Replica {
             incoming_snapshot: None,
             recovery: Default::default(),
             fencing_leader: get_fencing_leader(&**environment.log.get_store(), shard),
+            recorded_recovery_count: 0,
             election: Default::default(),
             leadership: Default::default(),
             deadline: Some(environment.now),
@@ -221,7 +223,7 @@ impl Replica {
         tracing::warn!(shard = %self.shard, "forcing this replica to be the only voter");
         self.step_down(environment);
         let mut record = self.create_replica_record();
-        record.term += MAX_UNKNOWN_TERM_COUNT;
+        record.term += self.get_recovery_count_step() * MAX_UNKNOWN_TERM_COUNT;
         // No entry has this position, and it supersedes every membership in any log.
         record.membership.position = Position { term: record.term, index: last_index.max(1) };
         record.membership.reduce_to_sole_voter(self.address);

@@ -212,6 +212,51 @@ fn forced_group_without_a_quorum_fences_the_old_voters() {
     }
 }
 
+fn record_recovery_count(cluster: &mut Cluster, node: NodeId, count: u64) {
+    let now = cluster.get_time();
+    cluster.get_replicator(node).set_recorded_recovery_count(now, SHARD, count);
+}
+
+#[test]
+fn recovering_follower_of_a_recorded_history_is_not_fenced_by_the_old_leader() {
+    let mut cluster = start_cluster_with_grown_survivor();
+    FORCED_VOTERS.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.groups.get_mut(&SHARD).unwrap().oracle = Default::default();
+    // The old voters lack the record, and invite the follower's node.
+    OLD_VOTERS.iter().for_each(|&node| cluster.start_node(node));
+    cluster.set_target_nodes(SHARD, create_node_set([1, 2, 4, 3]));
+    cluster.run_for_ms(5000);
+    cluster.start_node(NODE_3);
+    record_recovery_count(&mut cluster, NODE_3, 1);
+    cluster.run_for_ms(5000);
+    OLD_VOTERS.iter().for_each(|&node| assert_fenced(&cluster, node, 0));
+    let reason = cluster.get_status(NODE_3).waiting_for;
+    assert!(matches!(reason, Some(WaitReason::RecoveryAnswers { .. })), "{reason:?}");
+}
+
+#[test]
+fn earlier_survivor_is_fenced_and_kept_after_its_successor_has_left_the_group() {
+    for (first, second) in [(NODE_2, NODE_3), (NODE_3, NODE_2)] {
+        let mut cluster = start_cluster(5, 3);
+        cluster.crash_node(NODE_1);
+        cluster.crash_node(second);
+        force_survivor(&mut cluster, first);
+        let last_index = cluster.get_status(first).last_index;
+        cluster.isolate_node(first);
+        cluster.outdated_nodes.insert(first);
+        cluster.start_node(second);
+        record_recovery_count(&mut cluster, second, 1);
+        force_survivor(&mut cluster, second);
+        cluster.set_target_nodes(SHARD, create_node_set([4, 5]));
+        cluster.wait_until(|cluster| cluster.find_status(second, SHARD).is_none());
+
+        cluster.network.blocked_links.clear();
+        cluster.set_target_nodes(SHARD, create_node_set([4, 5, first.0]));
+        cluster.run_for_ms(5000);
+        assert_fenced(&cluster, first, last_index);
+    }
+}
+
 #[test]
 fn late_survivor_of_a_grown_group_is_fenced_by_the_old_voters() {
     let mut cluster = start_cluster_with_grown_survivor();

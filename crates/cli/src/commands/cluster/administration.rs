@@ -247,6 +247,7 @@ pub fn run_vouch(arguments: VouchArguments) -> Result<()> {
 }
 
 /// The node whose replica has rows and the shard's newest log, if that is newer than `survivor`'s.
+/// A fenced replica has another history than a `survivor` that is not fenced, so it does not count.
 fn find_newer_replica(
     statuses: &BTreeMap<NodeId, NodeStatus>,
     survivor: &ReplicaSummary,
@@ -254,6 +255,7 @@ fn find_newer_replica(
     let replicas = statuses.iter().flat_map(|(&node, status)| {
         (status.replicas.iter())
             .filter(|replica| replica.shard == survivor.shard && replica.has_state)
+            .filter(|replica| survivor.is_fenced() || !replica.is_fenced())
             .map(move |replica| ((replica.last_term, replica.last_index), node))
     });
     let (position, node) = replicas.max()?;
@@ -299,4 +301,23 @@ pub fn run_add_shard(arguments: AddShardArguments) -> Result<()> {
         let summary = format!("Added shards: {}", format_list(&shards));
         arguments.output.print_summary(&json!({"shards": shards}), summary)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fenced_replica_is_newer_only_than_a_fenced_survivor() {
+        let create_replica = |last_index, is_fenced: bool| ReplicaSummary {
+            last_index,
+            has_state: true,
+            waiting_for: is_fenced.then(|| "This replica is fenced".to_owned()),
+            ..Default::default()
+        };
+        let status = NodeStatus { replicas: vec![create_replica(9, true)], ..Default::default() };
+        let statuses = BTreeMap::from([(NodeId(1), status)]);
+        assert_eq!(find_newer_replica(&statuses, &create_replica(5, false)), None);
+        assert_eq!(find_newer_replica(&statuses, &create_replica(5, true)), Some(NodeId(1)));
+    }
 }

@@ -185,7 +185,7 @@ fn describe_cluster(text: &mut Text, report: &ClusterReport) {
 /// The summary of a shard omits the replicas outside its placement.
 fn list_fence_warnings(status: &NodeStatus) -> impl Iterator<Item = String> {
     status.replicas.iter().filter_map(|replica| {
-        let reason = replica.waiting_for.as_ref().filter(|reason| reason.contains("is fenced"))?;
+        let reason = replica.waiting_for.as_ref().filter(|_| replica.is_fenced())?;
         Some(format!("node={}: shard={} is {reason}", status.node, replica.shard))
     })
 }
