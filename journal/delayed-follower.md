@@ -32,6 +32,6 @@ A complete poll brings each delayed subscription to its promise's shard. That sh
 
 **Cost.** While any shard is unavailable, such a contract gets no proof, and calls to it wait. A late subscription to an outcome of a third shard's component costs a row and a frame. Timers' polls take further rounds while outcomes go to proxies.
 
-The limit of 16 hops now matters only for a follower that begins after the contract's termination, which no proof can wait for. A follower of a promise that its own shard knows as settled is [still open](relayed-settled-result.md). This fix let [late subscriptions](late-subscriptions-withhold-proof.md) and [slow links](slow-links-withhold-proof.md) withhold a proof.
+The limit of 16 hops now matters only for a follower that begins after the contract's termination, which no proof can wait for. A follower of a promise that its own shard knows as settled was [not covered](relayed-settled-result.md). This fix let [late subscriptions](late-subscriptions-withhold-proof.md) and [slow links](slow-links-withhold-proof.md) withhold a proof, so the [outcome barrier](outcome-barrier.md) has replaced the complete poll.
 
 Tests: `proof_follows_a_result_through_a_follower_that_a_long_outage_isolates`, `proof_follows_a_result_through_a_long_chain_behind_a_delayed_subscription`, `known/proof_overtakes_long_chain`, `proof_follows_a_result_through_a_follower_that_a_short_outage_isolates`, `proof_follows_a_result_through_a_delayed_subscription_and_failovers`, `proof_waits_for_a_delayed_follower_only_until_its_subscription_is_answered`, `known/proof_overtakes_delayed_follower`.

@@ -12,4 +12,6 @@ A lost signal, a new leader or the expiry only makes the peer list the contract 
 
 **Cost.** One byte in each frame, and up to one retransmission timeout until the signal.
 
+The [outcome barrier](outcome-barrier.md) has since replaced both the attribution and the signal.
+
 **Test.** `known/late_subscriptions_withhold_proof`.

@@ -4,6 +4,7 @@ There is no fault. The contract resolves a promise with 80,000 watchers and exit
 Meanwhile a relay in another shard follows the promise. The relay's answer has 20 followers, and the escrow has watched
 the last one from the start. In the control the relay follows the promise before the contract exits.
 With `--fan-out` the relay follows an earlier result, and its answer has 160,000 earlier watchers and no follower.
+With `--unrelated` the same happens in the relay's own shard, while the proof waits for another component's fan-out.
 """
 
 import itertools
@@ -12,13 +13,14 @@ import time
 
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
 
-IS_FAN_OUT = "--fan-out" in sys.argv
+IS_UNRELATED = "--unrelated" in sys.argv
+IS_FAN_OUT = IS_UNRELATED or "--fan-out" in sys.argv
 FOLLOWERS = {f"follower{index}": 2 + index % 2 for index in range(0 if IS_FAN_OUT else 20)}
 
 
 def reproduce() -> tuple[bool, str]:
     module, cluster = build_module("late_relay"), Cluster(shard_count=3)
-    for name, shard in {"contract": 1, "hub": 1, "observer": 3, "relay": 3, "escrow": 2, **FOLLOWERS}.items():
+    for name, shard in {"contract": 1, "hub": 1, "relay": 3, "escrow": 2, **FOLLOWERS}.items():
         cluster.deploy_component(name, module, shard)
     if IS_FAN_OUT:
         cluster.deploy_component("exchange", module, 3)
@@ -26,36 +28,43 @@ def reproduce() -> tuple[bool, str]:
         for _ in range(32):
             cluster.call_method("exchange", "add_watchers", watcher_count=5000)
         cluster.call_method("exchange", "share_result", receiver=refer_to("escrow"))
-        cluster.call_method("hub", "request_price", contract=refer_to("contract"))
-        cluster.call_method("hub", "share_result", receiver=refer_to("relay"))
+        cluster.call_method("relay" if IS_UNRELATED else "hub", "request_price", contract=refer_to("contract"))
+        if IS_UNRELATED:
+            cluster.deploy_component("other", module, 1)
+        else:
+            cluster.call_method("hub", "share_result", receiver=refer_to("relay"))
     else:
         for source, name in itertools.pairwise(["relay", *FOLLOWERS, "escrow"]):
             cluster.call_method(name, "request_answer", source=refer_to(source))
-    cluster.call_method("hub", "request_answer", source=refer_to("contract"))
+    cluster.call_method("hub", "request_answer", source=refer_to("other" if IS_UNRELATED else "contract"))
     for _ in range(16):
         cluster.call_method("hub", "add_watchers", watcher_count=5000)
     if not IS_FAN_OUT:
         cluster.call_method("hub", "share_result", receiver=refer_to("relay"))
+    # The last subscriber of the hub's promise shows whether its fan-out is still in progress.
+    cluster.deploy_component("last_watcher", module, 2)
+    cluster.call_method("hub", "share_result", receiver=refer_to("last_watcher"))
+    cluster.call_method("last_watcher", "watch_result")
     for name in FOLLOWERS:
         cluster.call_method(name, "follow_result")
     cluster.call_method("escrow", "watch_result")
-    for name in ("escrow", "observer"):
-        cluster.call_method(name, "monitor_peer", peer=refer_to("contract"))
+    cluster.call_method("escrow", "monitor_peer", peer=refer_to("contract"))
     client = cluster.connect_client()
-    contract, relay, observer = (
+    contract, relay, last_watcher = (
         client.open_session(shard=shard).import_name(name)
-        for name, shard in (("contract", 1), ("relay", 3), ("observer", 3))
+        for name, shard in (("contract", 1), ("relay", 3), ("last_watcher", 2))
     )
     if IS_CONTROL:
         relay.call("follow_result")
     time.sleep(1)
-    contract.call("resolve_and_exit")
+    if IS_UNRELATED:
+        client.open_session(shard=1).import_name("other").call("resolve_and_exit")
+    contract.call("exit_component" if IS_UNRELATED else "resolve_and_exit")
     if not IS_CONTROL:
         time.sleep(0.1)
         relay.call("follow_result")
-        time.sleep(0.05)
-        assert not observer.call("get_events"), "missed trigger: the proof preceded the relay's subscription"
-    assert wait_until(lambda: len(cluster.call_method("escrow", "get_events")) == 2, 30)
+        assert not last_watcher.call("get_events"), "missed trigger: the fan-out ended before the relay followed"
+    assert wait_until(lambda: len(cluster.call_method("escrow", "get_events")) == 2, 120)
     events = cluster.call_method("escrow", "get_events")
     return events != ["result", "proof"], f"{events=}"
 

@@ -9,7 +9,7 @@ import time
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
 
 READERS = {"reader2": 2, "reader3": 3, "reader4": 4}
-PROOF_TIMEOUT_S = 30
+PROOF_TIMEOUT_S = 120
 DELAY_S = next((int(flag[11:]) for flag in sys.argv if flag.startswith("--delay-ms=")), 200) / 1000
 
 
@@ -35,7 +35,7 @@ def reproduce() -> tuple[bool, str]:
     waited_s = time.monotonic() - exit_s
     is_healthy, later_leaders = cluster.wait_until_healthy(10), [shard["leader"] for shard in cluster.list_shards()]
     cluster.set_link_delay(0)
-    assert wait_until(lambda: escrow.call("get_events"), 20)
+    assert wait_until(lambda: escrow.call("get_events"), 60)
     return not has_proof, f"{has_proof=} {waited_s=:.1f} {is_healthy=} {leaders=} {later_leaders=}"
 
 

@@ -41,8 +41,11 @@ def reproduce():
     def count_legs():
         return [cluster.call_method(name, "get_leg_count") for name in ("buyer", "seller")]
 
-    has_every_leg = wait_until(lambda: count_legs() == [1, 1], 10)
-    dead_letters = json.dumps(cluster.query_json("dead-letters", "contract"))
+    def get_dead_letters():
+        return json.dumps(cluster.query_json("dead-letters", "contract"))
+
+    wait_until(lambda: count_legs() == [1, 1] or "sender terminated" in get_dead_letters(), 120)
+    has_every_leg, dead_letters = count_legs() == [1, 1], get_dead_letters()
     assert has_every_leg or "sender terminated" in dead_letters, dead_letters
     return not has_every_leg, f"the buyer's and the seller's legs: {count_legs()}; {dead_letters=}"
 

@@ -123,6 +123,7 @@ impl Kernel {
             let (flow, item_count) = (Flow { sender, peer, destination }, items.end - items.start);
             self.add_to_backlog(flow, item_count);
             self.channels.reports.inherit_flow(flow);
+            self.pending_outcomes.inherit_flow(flow, item_count);
             if flow.is_foreground() {
                 self.admission.flow_loads.add_items(flow, item_count, self.now.monotonic);
             }
@@ -238,6 +239,7 @@ impl Kernel {
         }
         self.store.insert(flow.to_item_key(index), item);
         self.add_to_backlog(flow, 1);
+        self.add_queued_outcome(flow);
     }
 
     fn add_to_backlog(&mut self, flow: Flow, item_count: u64) {
@@ -304,8 +306,10 @@ impl Kernel {
         let head =
             self.store.get_slot(flow.to_item_key(index)).take().expect("flow queue is dense");
         let chunk = self.take_missing_chunk(flow.peer, &head);
-        let byte_count =
-            self.append_flow_item(flow, chunk.as_ref().unwrap_or(&head), WindowKind::Queued, None);
+        let hop_count = self.pending_outcomes.get_head_hop_count(flow);
+        let byte_count = self.run_with_hop_count(hop_count, |kernel| {
+            kernel.append_flow_item(flow, chunk.as_ref().unwrap_or(&head), WindowKind::Queued, None)
+        });
         self.channels.backlogs.charge_sender(flow, byte_count);
         match chunk {
             Some(_) => *self.store.get_slot(flow.to_item_key(index)) = Some(head),
@@ -324,6 +328,7 @@ impl Kernel {
             self.store.delete(flow.to_key());
         }
         self.channels.backlogs.remove_item(flow);
+        self.remove_queued_outcome(flow);
         self.report_flow_progress(flow, remaining_count == 0);
         let (is_foreground, now) = (flow.is_foreground_item(head), self.now.monotonic);
         self.admission.flow_loads.remove_item(flow, is_foreground, remaining_count, now);

@@ -8,6 +8,7 @@ use vatwork_abi::{Outcome, Value};
 
 use super::{
     backlog_reports::BacklogReport,
+    barriers::{BarrierAnswer, BarrierQuery},
     credit::{QueueSize, Sink},
     polls::{PollAnswer, PollQuery},
 };
@@ -69,6 +70,8 @@ pub enum Item {
     },
     /// Precedes a `Settle` whose outcome the sender only passes on.
     Origin(PromiseId, Origin),
+    /// The [hop count](crate::promises::pending_outcomes) of the segment's later `Settle` items.
+    HopCount(u32),
 }
 
 impl Item {
@@ -89,6 +92,7 @@ impl Item {
                 | Self::CycleSearch(_)
                 | Self::ReleaseBody(_)
                 | Self::Decider(_)
+                | Self::HopCount(_)
                 | Self::Origin(..)
                 | Self::Confirmation(_, Confirmation::Confirmed)
         )
@@ -182,14 +186,15 @@ pub struct Signals {
     pub early_reports: Vec<(u64, BacklogReport)>,
     pub poll_query: Option<PollQuery>,
     pub poll_answer: Option<PollAnswer>,
-    /// The receiver's `propagating_deciders` that have terminated, and whose poll is complete.
-    pub polled_deciders: Vec<HolderId>,
+    pub barrier_query: Option<BarrierQuery>,
+    pub barrier_answer: Option<BarrierAnswer>,
 }
 
 impl Frame<Bytes> {
     pub fn expects_reply(&self) -> bool {
         !self.segments.is_empty()
             || self.signals.poll_query.is_some()
+            || self.signals.barrier_query.is_some()
             || self
                 .signals
                 .trees

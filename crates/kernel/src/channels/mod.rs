@@ -7,6 +7,7 @@
 
 mod backlog_reports;
 mod backlogs;
+pub mod barriers;
 mod credit;
 pub mod deferral;
 pub mod flows;
@@ -63,6 +64,7 @@ pub struct Channels {
     backlogs: Backlogs,
     pub reports: BacklogReports,
     polls: polls::Polls,
+    pub barriers: barriers::Barriers,
     /// Peers that have a backlog, and room for it.
     ready_peers: VecDeque<ShardId>,
     producer: HolderId,
@@ -84,6 +86,7 @@ impl Channels {
             backlogs: Backlogs::default(),
             reports: BacklogReports::default(),
             polls: Default::default(),
+            barriers: Default::default(),
             ready_peers: VecDeque::new(),
             producer: HolderId::KERNEL,
             transfer_timeouts: TransferTimeouts::default(),
@@ -226,6 +229,9 @@ impl Kernel {
         item.iter_slots().for_each(|slot| self.adjust_exported_count(slot, 1));
         let link = self.channels.links.entry(peer).or_default();
         self.channels.open_peers.extend((!link.has_open_segment()).then_some(peer));
+        if let Item::Settle(..) = item {
+            link.append_hop_count(self.pending_outcomes.get_current_hop_count());
+        }
         self.store.add_cost(ITEM_COST_NS + link.append_item(item, sender) as u64);
         let is_full = link.is_open_segment_full();
         if is_full || !item.is_lazy() || link.needs_prompt_ack() {

@@ -1,13 +1,11 @@
-//! Asks every other shard what it has sent, so that a due timer or a new termination proof can follow that.
+//! Asks every other shard what it has sent, so that a due timer can follow that.
 //!
 //! A peer answers with the end of its channel, which includes its [backlog reports](super::backlog_reports),
 //! and with the ends of the promise items that it has sent to third shards. A follower there can pass those on,
 //! so a further *round* asks these shards again, and they answer once the items have arrived.
 //!
 //! A *poll* ends once each channel has arrived up to its end, or after [`POLL_TIMEOUT_US`]. All waiting
-//! components share one poll. Any poll releases its timers. A termination needs a *complete* one, which has omitted
-//! no shard and no channel, so it repeats the poll without a time limit. Each round of such a poll has a timeout
-//! of its own. This state is volatile.
+//! components share one poll. This state is volatile.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -33,7 +31,7 @@ const UNPACED_PEER_COUNT: usize = 16;
 const POLL_TASK: Task = Task::for_shard(TaskKind::Polls, WorkClass::Foreground);
 
 /// For the channel to or from each shard, one past the sequence number of a segment.
-type ChannelEnds = BTreeMap<ShardId, u64>;
+pub type ChannelEnds = BTreeMap<ShardId, u64>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PollId {
@@ -55,15 +53,7 @@ pub struct PollAnswer {
     id: PollId,
     /// The end of the channel to the polling shard.
     channel_end: u64,
-    promise_items: PromiseItems,
-}
-
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct PromiseItems {
-    ends: ChannelEnds,
-    /// `ends` omits each channel that has stalled for longer than a poll waits. This is set if one of those
-    /// has an item that a proof may have to follow.
-    has_stalled_channel: bool,
+    promise_item_ends: ChannelEnds,
 }
 
 #[derive(Default)]
@@ -80,15 +70,11 @@ struct Poll {
     /// The promise items that answers have reported, by source and destination.
     reported_ends: BTreeMap<(ShardId, ShardId), u64>,
     expiry_time_us: u64,
-    /// The components that had terminated when it began, and need a complete poll.
-    terminations: BTreeSet<HolderId>,
-    is_complete: bool,
 }
 
 impl Poll {
-    fn add_promise_items(&mut self, source: ShardId, items: PromiseItems) {
-        self.is_complete &= !items.has_stalled_channel;
-        for (destination, end) in items.ends {
+    fn add_promise_items(&mut self, source: ShardId, ends: ChannelEnds) {
+        for (destination, end) in ends {
             let reported_end = self.reported_ends.entry((source, destination)).or_default();
             if *reported_end < end {
                 *reported_end = end;
@@ -108,10 +94,6 @@ pub struct Polls {
     resend_time_us: u64,
     /// Each waits for a poll that begins after the given time.
     waiting_components: BTreeSet<(u64, HolderId)>,
-    /// The terminated components that wait for the next poll.
-    terminations: BTreeSet<HolderId>,
-    /// After an incomplete poll, `terminations` start no other before this time.
-    repeat_time_us: u64,
     /// The peers that let a poll time out. Later ones do not wait for them until they send a frame, or until
     /// `unresponsive_end_us`.
     unresponsive_peers: BTreeSet<ShardId>,
@@ -126,10 +108,13 @@ impl Polls {
     /// When the next poll can begin, if anything waits for one.
     fn find_start_time_us(&self) -> Option<u64> {
         // A poll that began before the time of a timer would not cover it.
-        let timer_time_us = self.waiting_components.first().map(|(time_us, _)| *time_us);
-        let termination_time_us = self.terminations.first().map(|_| self.repeat_time_us);
-        Some(timer_time_us.into_iter().chain(termination_time_us).min()?.max(self.next_start_us))
+        self.waiting_components.first().map(|(time_us, _)| self.next_start_us.max(*time_us))
     }
+}
+
+/// The least interval between the starts of two polls, or of two [barriers](super::barriers).
+pub fn compute_poll_interval_us(peer_count: usize) -> u64 {
+    peer_count.saturating_sub(UNPACED_PEER_COUNT) as u64 * INTERVAL_PER_PEER_US
 }
 
 impl Kernel {
@@ -153,29 +138,8 @@ impl Kernel {
         }
     }
 
-    /// Calls [`Self::finish_termination_poll`] after a complete poll. Returns false if there is no shard to poll.
-    pub(crate) fn request_complete_poll(&mut self, component: HolderId) -> bool {
-        let has_peers = self.iter_peers().next().is_some();
-        let Polls { current, terminations, .. } = &mut self.channels.polls;
-        if has_peers
-            && !current.as_ref().is_some_and(|poll| poll.terminations.contains(&component))
-            && terminations.insert(component)
-        {
-            self.wake_task(POLL_TASK);
-        }
-        has_peers
-    }
-
-    /// Moves `component` from the current poll, if it is in that, to the next one.
-    pub(crate) fn restart_complete_poll(&mut self, component: HolderId) {
-        let Polls { current, terminations, .. } = &mut self.channels.polls;
-        if current.as_mut().is_some_and(|poll| poll.terminations.remove(&component)) {
-            terminations.insert(component);
-        }
-    }
-
-    /// A follower or a message depends on a subscription to `peer`, so a complete poll has to follow that. A
-    /// watcher needs no poll, because its own shard holds its proofs.
+    /// A follower or a message depends on a subscription to `peer`, so polls and barriers have to follow that. A
+    /// watcher needs no barrier, because its own shard holds its proofs.
     pub(crate) fn record_relayed_subscription(&mut self, peer: ShardId) {
         self.channels.get_link_mut(peer).promote_promise_items();
     }
@@ -228,10 +192,8 @@ impl Kernel {
         let id = PollId { epoch: self.names.get_epoch(), due_end_us: now_us + 1, round: 0 };
         let peers = BTreeSet::from_iter(self.iter_peers());
         let polls = &mut self.channels.polls;
-        let paced_count = peers.len().saturating_sub(UNPACED_PEER_COUNT) as u64;
-        polls.next_start_us = now_us + paced_count * INTERVAL_PER_PEER_US;
+        polls.next_start_us = now_us + compute_poll_interval_us(peers.len());
         polls.resend_time_us = now_us;
-        let is_complete = peers.is_disjoint(&polls.unresponsive_peers);
         let peers = peers.difference(&polls.unresponsive_peers);
         polls.current = Some(Poll {
             id,
@@ -239,8 +201,6 @@ impl Kernel {
             next_round: BTreeMap::new(),
             reported_ends: BTreeMap::new(),
             expiry_time_us: now_us + POLL_TIMEOUT_US,
-            terminations: std::mem::take(&mut polls.terminations),
-            is_complete,
         });
     }
 
@@ -272,10 +232,6 @@ impl Kernel {
         if poll.id.round == 0 {
             polls.unresponsive_peers.extend(poll.awaited_peers.keys());
         }
-        poll.is_complete &= poll.awaited_peers.is_empty();
-        if poll.is_complete && !poll.terminations.is_empty() {
-            poll.expiry_time_us = now_us + POLL_TIMEOUT_US;
-        }
         poll.id.round += 1;
         poll.awaited_peers = std::mem::take(&mut poll.next_round);
         poll.awaited_peers
@@ -283,16 +239,6 @@ impl Kernel {
         if poll.id.round == MAX_ROUND_COUNT || is_finished(&mut poll) {
             polls.polled_end_us = poll.id.due_end_us;
             polls.unresponsive_end_us = now_us + POLL_TIMEOUT_US;
-            if poll.is_complete
-                && (poll.id.round == MAX_ROUND_COUNT || poll.awaited_peers.is_empty())
-            {
-                poll.terminations
-                    .into_iter()
-                    .for_each(|component| self.finish_termination_poll(component));
-            } else {
-                polls.terminations.append(&mut poll.terminations);
-                polls.repeat_time_us = now_us + self.config.retransmit_timeout.as_micros() as u64;
-            }
         } else {
             (polls.current, polls.resend_time_us) = (Some(poll), now_us);
         }
@@ -300,19 +246,13 @@ impl Kernel {
 
     /// Includes the items that may have been acknowledged during the poll, because their destination may have
     /// answered before they arrived.
-    fn list_promise_items(&self, id: PollId) -> PromiseItems {
+    /// Omits each channel that has stalled for longer than a poll waits.
+    fn list_promise_items(&self, id: PollId) -> ChannelEnds {
         let (now, timeout) = (self.now.monotonic, Duration::from_micros(POLL_TIMEOUT_US));
-        let max_poll_age = timeout * (u32::from(id.round) + 1);
-        let mut items = PromiseItems::default();
-        for (peer, link) in &self.channels.links {
-            match link.find_promise_item_end(id.round > 0, now, max_poll_age) {
-                _ if link.is_stalled(now, timeout) => {
-                    items.has_stalled_channel |= link.has_unacknowledged_forwarded_items()
-                }
-                end => items.ends.extend(end.map(|end| (*peer, end))),
-            }
-        }
-        items
+        let links = self.channels.links.iter().filter(|(_, link)| !link.is_stalled(now, timeout));
+        ChannelEnds::from_iter(links.filter_map(|(peer, link)| {
+            Some((*peer, link.find_promise_item_end(id.round > 0, now, timeout)?))
+        }))
     }
 
     /// A new leader of `peer` gets every backlog report again.
@@ -332,7 +272,7 @@ impl Kernel {
         let link = self.channels.get_link_mut(peer);
         link.mark_foreground();
         let channel_end = link.get_unacknowledged_range().end;
-        Some(PollAnswer { id, channel_end, promise_items: self.list_promise_items(id) })
+        Some(PollAnswer { id, channel_end, promise_item_ends: self.list_promise_items(id) })
     }
 
     /// Follows the segments and the query of each frame of `peer`.
@@ -354,7 +294,7 @@ impl Kernel {
         let Some(mut state) = poll.awaited_peers.remove(&peer) else { return };
         if let Some(answer) = answer.filter(|answer| answer.id == poll.id) {
             state.channel_end.get_or_insert(answer.channel_end);
-            poll.add_promise_items(peer, answer.promise_items);
+            poll.add_promise_items(peer, answer.promise_item_ends);
         }
         if state.channel_end.is_none_or(|end| arrived_end < end) {
             poll.awaited_peers.insert(peer, state);

@@ -88,6 +88,7 @@ impl Kernel {
             | Item::Chunk(_)
             | Item::ReleaseBody(_)
             | Item::Decider(_)
+            | Item::HopCount(_)
             | Item::Origin(..)
             | Item::Backlog(_)
             | Item::Confirmation(..) => Ok(()),

@@ -41,6 +41,7 @@ impl Kernel {
     fn dispatch_task(&mut self, task: Task) -> TaskState {
         match task.kind {
             TaskKind::Alarms => self.run_alarm_step(),
+            TaskKind::Barriers => self.run_barrier_step(),
             TaskKind::Credit => self.run_credit_step(task.owner),
             TaskKind::DeferredSegments => self.run_deferred_segment_step(task.owner),
             TaskKind::Deliveries => {

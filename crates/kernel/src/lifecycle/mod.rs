@@ -15,6 +15,6 @@ mod retry_window;
 pub mod spawn;
 mod start_budget;
 pub mod sweeper;
-mod termination;
+pub mod termination;
 pub mod upgrade;
 mod upgrade_check;

@@ -1,20 +1,20 @@
 //! Ends a component. Its proof exists only once everything that it sent is saved in the receiving
 //! shards, and its results have [reached their waiters](crate::promises::propagation).
-//! It may also wait for a complete poll. That brings each delayed subscription to its promise's shard, which
-//! [passes the result on](Kernel::handle_subscribe) for the component. It also brings the outcome of each
-//! promise that another shard has resolved to the component's messages for it.
+//! It may then wait for an [outcome barrier](crate::channels::barriers). That brings its results to the followers
+//! that began after they had settled, and the outcome of each resolved promise to the component's messages for it.
 //! Until then its monitors stay pending and its inbox is held.
 //!
 //! The proof does not wait for messages whose target promise is unresolved, because that promise
 //! may never settle. Such a message is refused when it does, so that none follows the proof.
 
+use rustc_hash::FxHashMap;
 use vatwork_abi::{Rejection, Value};
 
 use crate::{
     Kernel,
     channels::AcknowledgementStatus,
     delivery::routing::create_failure,
-    identity::{HolderId, Identity, PromiseId, Resolver, Sender},
+    identity::{HolderId, Identity, Message, PromiseId, Resolver, Sender},
     lifecycle::sweeper::WHOLE_HOLDER,
     promises::propagation::UNKNOWN_DECIDER,
     storage::{
@@ -25,6 +25,18 @@ use crate::{
 
 /// The end of a channel that some of the component's items have yet to enter.
 const UNKNOWN_END: u64 = u64::MAX;
+
+/// The barriers of a terminated component under this leader.
+#[derive(Default)]
+struct BarrierProgress {
+    completed_count: u8,
+    /// One of its messages has moved on to another promise during the current barrier.
+    needs_repetition: bool,
+}
+
+/// Has no element for a component with a proof.
+#[derive(Default)]
+pub struct TerminationBarriers(FxHashMap<HolderId, BarrierProgress>);
 
 impl Kernel {
     pub(crate) fn terminate_component(&mut self, component: HolderId, reason: String) {
@@ -51,7 +63,7 @@ impl Kernel {
         job: &mut Sweep,
     ) -> AcknowledgementStatus {
         let sender = Sender { shard: self.shard, holder: component };
-        if self.await_termination_poll(component)
+        if self.channels.barriers.has_component(component)
             || self.forwarding.get_first_promise(sender).is_some()
             || self.settlements.has_groups(component)
             || self.settlements.has_groups(UNKNOWN_DECIDER)
@@ -74,9 +86,15 @@ impl Kernel {
             status = status.max(peer_status);
             peer_status != AcknowledgementStatus::Complete
         });
-        if status == AcknowledgementStatus::Complete {
-            self.issue_proof(component);
+        if status != AcknowledgementStatus::Complete {
+            return status;
         }
+        // The barrier comes last, so that it also covers the followers that began during the other waits.
+        if self.store.get(DeciderKey(component)).is_some() {
+            self.request_barrier(component);
+            return AcknowledgementStatus::Awaited;
+        }
+        self.issue_proof(component);
         status
     }
 
@@ -87,17 +105,24 @@ impl Kernel {
         }
     }
 
-    /// A message of `sender` begins to wait for a promise. Another shard may have resolved that, even if it is
-    /// a promise of this shard. So each link of a chain needs a poll that begins after the message has reached it.
-    pub(crate) fn record_waiting_message(&mut self, Sender { shard, holder }: Sender) {
+    /// `message` begins to wait for a promise. Another shard may have resolved that, even if it is a promise of
+    /// this shard. So each link of a chain needs a barrier that begins after the message has reached it.
+    ///
+    /// Each barrier moves a message past at least one link that was resolved before the termination. One that has
+    /// passed no more links than there were barriers has thus waited for a later resolution, and needs no further barrier.
+    pub(crate) fn record_waiting_message(&mut self, message: &Message) {
+        let Sender { shard, holder } = message.sender;
         if shard != self.shard || holder.is_session {
             return;
         }
         match self.store.find_component(holder).map(|row| &row.status) {
             None | Some(Status::Terminated { has_proof: true, .. }) => {}
             Some(Status::Terminated { has_proof: false, .. }) => {
-                self.require_termination_poll(holder);
-                self.restart_complete_poll(holder);
+                let progress = self.termination_barriers.0.entry(holder).or_default();
+                if message.forward_count.max(1) > progress.completed_count {
+                    progress.needs_repetition |= self.channels.barriers.has_started(holder);
+                    self.require_termination_poll(holder);
+                }
             }
             Some(_) => self.require_termination_poll(holder),
         }
@@ -109,20 +134,12 @@ impl Kernel {
         }
     }
 
-    /// Returns whether the proof of `component` still needs a poll that began after its termination.
-    fn await_termination_poll(&mut self, component: HolderId) -> bool {
-        self.store.get(DeciderKey(component)).is_some() && self.request_complete_poll(component)
-    }
-
-    /// Whether `decider` is a terminated component that needs no further poll.
-    pub(crate) fn is_termination_polled(&mut self, decider: HolderId) -> bool {
-        let row = self.store.find_component(decider);
-        row.is_some_and(|row| matches!(row.status, Status::Terminated { .. }))
-            && self.store.get(DeciderKey(decider)).is_none()
-    }
-
-    pub(crate) fn finish_termination_poll(&mut self, component: HolderId) {
-        self.store.remove(DeciderKey(component));
+    pub(crate) fn finish_termination_barrier(&mut self, component: HolderId) {
+        let progress = self.termination_barriers.0.entry(component).or_default();
+        progress.completed_count = progress.completed_count.saturating_add(1);
+        if !std::mem::take(&mut progress.needs_repetition) {
+            self.store.remove(DeciderKey(component));
+        }
         self.resume_waiting_sweep(component);
     }
 
@@ -153,7 +170,7 @@ impl Kernel {
         {
             *has_proof = true;
         }
-        self.store.remove(DeciderKey(holder));
+        self.termination_barriers.0.remove(&holder);
         self.scheduler.wake_component(holder);
         let component = holder.to_component(self.shard);
         let proof = Value::from_slot(Identity::Proof(component));

@@ -89,7 +89,7 @@ impl Kernel {
         let row = self.store.get_promise(promise);
         // A rejection is copied for each message, so it needs the budget of the settlement queue.
         if !matches!(row.outcome, Some(Ok(_))) {
-            self.record_waiting_message(message.sender);
+            self.record_waiting_message(&message);
             self.append_message(promise, message);
             return self.request_outcome(promise, true);
         }

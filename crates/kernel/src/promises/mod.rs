@@ -8,6 +8,7 @@ pub mod confirmations;
 pub mod cycles;
 pub mod forwarding;
 pub mod origins;
+pub mod pending_outcomes;
 pub mod pending_watches;
 pub mod propagation;
 mod retried_calls;
@@ -24,7 +25,7 @@ use crate::{
     channels::frame::Item,
     delivery::routing::{create_failure, wrap_rejection},
     identity::{
-        HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain, Sender,
+        HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain,
         iter_outcome_slots,
     },
     quota::get_follower_charge,
@@ -221,14 +222,10 @@ impl Kernel {
         }
     }
 
-    /// The proof of a settled promise's decider waits for the answer, as for a subscription that came in time,
-    /// unless its termination's poll is complete. Otherwise steady subscriptions would withhold it.
+    /// The subscription has crossed one channel, which counts as a hop of its answer.
     pub(crate) fn handle_subscribe(&mut self, source: ShardId, promise: PromiseId) {
-        let kernel = Sender { shard: self.shard, holder: HolderId::KERNEL };
-        let decider = self.find_origin(promise).and_then(|origin| origin.decider);
-        let decider = decider.map(Sender::from).filter(|decider| !self.is_decider_polled(*decider));
-        self.run_for_decider(decider.unwrap_or(kernel), |kernel| {
-            kernel.add_subscriber(promise, Subscriber::Shard(source));
+        self.run_with_hop_count(1, |kernel| {
+            kernel.add_subscriber(promise, Subscriber::Shard(source))
         });
     }
 

@@ -5,16 +5,10 @@
 //! decider a local ID, which is the decider of whatever the outcome causes. While work of that ID remains,
 //! every frame to the source lists the decider, so no acknowledgement arrives without that fact. Each hop
 //! has its own ID, so an outcome that returns to a shard does not wait for itself.
-//!
-//! The answer to a late subscription is work of the promise's decider only until that decider's termination
-//! poll is complete. Its shard signals that to each peer that still lists it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use vatwork_types::{MonotonicTime, ShardId};
+use vatwork_types::ShardId;
 
 use crate::{
     Kernel,
@@ -29,9 +23,6 @@ use crate::{
 /// The decider of the settlements that format version 2 queued. Every proof waits for it.
 pub const UNKNOWN_DECIDER: HolderId = HolderId { counter: u64::MAX, ..HolderId::KERNEL };
 const QUERY_TASK: Task = Task::for_shard(TaskKind::PropagationQueries, WorkClass::Foreground);
-/// How long a signal of a polled decider applies. It outlasts this shard's work for the decider, because the
-/// proof needs a time at which no peer lists it.
-const POLLED_DECIDER_RETENTION: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Propagations {
@@ -42,15 +33,9 @@ pub struct Propagations {
     last_counter: u64,
     /// The contents of `peer_propagations`.
     peer_reports: BTreeSet<(HolderId, ShardId)>,
-    /// The expiry time of each signal of a polled decider. A new leader gets the signal again if it needs it.
-    polled_deciders: BTreeMap<Sender, MonotonicTime>,
 }
 
 impl Propagations {
-    pub fn has_current_decider(&self) -> bool {
-        self.current_decider.is_some()
-    }
-
     /// Whether a peer is passing on an outcome of `decider`.
     pub fn is_reported(&self, decider: HolderId) -> bool {
         let first = self.peer_reports.range((decider, ShardId(0))..).next();
@@ -168,35 +153,11 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn receive_polled_deciders(&mut self, peer: ShardId, deciders: &[HolderId]) {
-        if deciders.is_empty() {
-            return;
-        }
-        let (now, expiry_times) = (self.now.monotonic, &mut self.propagations.polled_deciders);
-        expiry_times.retain(|_, expiry_time| now < *expiry_time);
-        for &holder in deciders {
-            expiry_times.insert(Sender { shard: peer, holder }, now + POLLED_DECIDER_RETENTION);
-        }
-    }
-
-    /// Whether this shard knows that `decider` has terminated, and that its poll is complete.
-    pub(super) fn is_decider_polled(&mut self, decider: Sender) -> bool {
-        if decider.shard == self.shard {
-            return self.is_termination_polled(decider.holder);
-        }
-        let expiry_time = self.propagations.polled_deciders.get(&decider);
-        expiry_time.is_some_and(|expiry_time| self.now.monotonic < *expiry_time)
-    }
-
-    /// Requests a frame from each peer that lists a decider, because its last one may have been lost. Signals
-    /// the polled deciders too.
+    /// Requests a frame from each peer that lists a decider, because its last one may have been lost.
     pub(crate) fn run_propagation_query_step(&mut self) -> TaskState {
-        let reports = self.propagations.peer_reports.clone();
-        for &(decider, peer) in &reports {
-            let is_polled = self.is_termination_polled(decider);
-            let signals = self.channels.get_signals_mut(peer);
-            signals.needs_prompt_ack = true;
-            signals.polled_deciders.extend(is_polled.then_some(decider));
+        let reports = &self.propagations.peer_reports;
+        for &(_, peer) in reports {
+            self.channels.get_signals_mut(peer).needs_prompt_ack = true;
         }
         let query_time = self.now.monotonic + self.config.retransmit_timeout;
         TaskState::from_deadline((!reports.is_empty()).then_some(query_time))

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use vatwork_abi::{Reason, Rejection};
 
+use super::pending_outcomes::{UNKNOWN_HOP_COUNT, WorkKey};
 use crate::{
     Kernel,
     identity::{HolderId, Identity, PromiseId, Sender},
@@ -43,6 +44,7 @@ struct QueuedGroup {
     index: u64,
     /// The `index` of the group that began its cascade of followers.
     origin: u64,
+    hop_count: u32,
 }
 
 #[derive(Default)]
@@ -65,6 +67,18 @@ impl Settlements {
     pub fn seal_origins(&mut self) -> u64 {
         self.sealed_end = self.next_index;
         self.sealed_end
+    }
+
+    /// The origin of the running cascade, or else of a new one.
+    pub(super) fn obtain_origin(&mut self) -> u64 {
+        self.next_index += 1;
+        self.running_origin.unwrap_or(self.next_index - 1)
+    }
+
+    /// Whether every barrier waits for the running cascade, or for a new one, exactly if it waits for `origin`.
+    pub(super) fn is_covered_by(&self, origin: u64) -> bool {
+        self.running_origin == Some(origin)
+            || self.running_origin.unwrap_or(self.next_index).min(origin) >= self.sealed_end
     }
 
     pub fn has_groups(&self, decider: HolderId) -> bool {
@@ -109,9 +123,13 @@ impl Kernel {
                     Some(DependentGroup { message_end, subscriber_end, ..group });
             }
             self.settlements.next_index = index;
-            self.register_group(HolderId::KERNEL, group, true);
+            self.run_with_hop_count(UNKNOWN_HOP_COUNT, |kernel| {
+                kernel.register_group(HolderId::KERNEL, group, true);
+            });
             self.inherit_unserved_watches(group.promise);
         }
+        // Inherited flow queues have the origin 0, even if no group has.
+        self.settlements.obtain_origin();
         self.settlements.seal_origins();
     }
 
@@ -124,11 +142,12 @@ impl Kernel {
 
     /// Queues the newest dependent of a promise that had settled before.
     pub(super) fn queue_late_dependent(&mut self, promise: PromiseId, may_settle_promises: bool) {
-        let has_decider = may_settle_promises || self.propagations.has_current_decider();
-        let decider = if has_decider { self.obtain_decider_id() } else { HolderId::KERNEL };
+        let decider = if may_settle_promises { self.obtain_decider_id() } else { HolderId::KERNEL };
         let group = self.create_group(promise, decider);
         let Settlements { groups, sealed_end, running_origin, .. } = &self.settlements;
-        if let Some(&QueuedGroup { index, origin }) = groups.get(&promise).and_then(VecDeque::back)
+        if let Some(&QueuedGroup { index, origin, hop_count }) =
+            groups.get(&promise).and_then(VecDeque::back)
+            && hop_count == self.pending_outcomes.get_current_hop_count()
             && running_origin.map_or(origin >= *sealed_end, |running| running == origin)
             && let Some(last) = self.store.get_mut(SettlementKey(index))
             && last.decider == decider
@@ -167,15 +186,18 @@ impl Kernel {
         has_unknown_followers: bool,
     ) {
         let index = self.settlements.next_index;
-        self.settlements.next_index += 1;
-        let origin = self.settlements.running_origin.unwrap_or(index);
+        let origin = self.settlements.obtain_origin();
+        let hop_count = self.pending_outcomes.get_current_hop_count();
+        if self.is_awaited_by_barriers(promise) {
+            self.pending_outcomes.add_work(WorkKey { hop_count, origin });
+        }
         self.raise_settlement_barrier(index, promise, origin);
         if has_unknown_followers {
             self.alarms.settlement_barrier.record_unknown_followers(index);
         }
         *self.settlements.group_counts.entry(decider).or_default() += 1;
         let groups = self.settlements.groups.entry(promise).or_default();
-        groups.push_back(QueuedGroup { index, origin });
+        groups.push_back(QueuedGroup { index, origin, hop_count });
         if groups.len() == 1 {
             self.begin_forwarding(promise);
             self.push_settlement(
@@ -185,11 +207,17 @@ impl Kernel {
         }
     }
 
+    /// The rejections of an upgrade are paced by deliveries, so a suspension could withhold every proof.
+    fn is_awaited_by_barriers(&mut self, promise: PromiseId) -> bool {
+        find_upgraded_component(self.store.get_promise(promise)).is_none()
+    }
+
     /// Ends the first group of `promise`, and returns whether it has another.
     fn finish_group(&mut self, promise: PromiseId) -> bool {
         let Settlements { groups, group_counts, .. } = &mut self.settlements;
         let queue = groups.get_mut(&promise).expect("promise is queued");
-        let index = queue.pop_front().expect("queued promise has a group").index;
+        let QueuedGroup { index, origin, hop_count } =
+            queue.pop_front().expect("queued promise has a group");
         let has_more = !queue.is_empty();
         if !has_more {
             groups.remove(&promise);
@@ -202,6 +230,9 @@ impl Kernel {
             self.report_propagation_progress(decider);
         }
         self.lower_settlement_barrier(index);
+        if self.is_awaited_by_barriers(promise) {
+            self.remove_outcome_work(WorkKey { hop_count, origin });
+        }
         has_more
     }
 
@@ -295,7 +326,7 @@ impl Kernel {
     /// Serves a message or a subscriber, or ends a group. Returns false once no group is left.
     fn serve_next_dependent(&mut self, promise: PromiseId) -> bool {
         self.store.add_cost(STEP_COST_NS);
-        let QueuedGroup { index, origin } = self.settlements.groups[&promise][0];
+        let QueuedGroup { index, origin, hop_count } = self.settlements.groups[&promise][0];
         let group = *self.store.get(SettlementKey(index)).expect("group has a row");
         let Promise { messages, outcome, .. } = self.store.get_promise(promise);
         // A fulfilled promise gains only messages that were sent before it settled.
@@ -310,9 +341,11 @@ impl Kernel {
         }
         self.settlements.running_origin = Some(origin);
         let decider = Sender { shard: self.shard, holder: group.decider };
-        self.run_for_decider(decider, |kernel| match subscriber {
-            Some(subscriber) => kernel.notify_subscriber(promise, subscriber),
-            None => kernel.forward_next_message(promise),
+        self.run_with_hop_count(hop_count, |kernel| {
+            kernel.run_for_decider(decider, |kernel| match subscriber {
+                Some(subscriber) => kernel.notify_subscriber(promise, subscriber),
+                None => kernel.forward_next_message(promise),
+            });
         });
         self.settlements.running_origin = None;
         true

@@ -25,6 +25,8 @@ impl WorkClass {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum TaskKind {
     Alarms,
+    /// Runs this shard's outcome barriers, and answers the queries of others.
+    Barriers,
     Credit,
     DeferredSegments,
     /// The owner's lanes of the task's class. The inbox wakes this task.

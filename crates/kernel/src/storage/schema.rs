@@ -176,7 +176,7 @@ define_tables! {
     106 Resident unconfirmed_attempts: UnconfirmedAttemptKey(attempt: PromiseId) => PromiseId;
     /// The watchers that back off with a result or an error of a component. True if there is a result.
     107 Resident delayed_results: DelayedResultKey(component: HolderId, name: LocalName) => bool;
-    /// The components whose proof needs a poll: they have resolved a promise that others can follow, or sent to
+    /// The components whose proof needs a barrier: they have resolved a promise that others can follow, or sent to
     /// another shard's.
     108 Lazy deciders: DeciderKey(component: HolderId) => ();
     /// Continuations: watches, joins and timers.

@@ -1,5 +1,6 @@
 //! Proofs, timers and messages follow what preceded them, however its work is divided or routed.
 
+mod barriers;
 mod held_results;
 mod long_outages;
 
