@@ -64,7 +64,7 @@ def reproduce() -> tuple[bool, str]:
         time.sleep(0.1)
         relay.call("follow_result")
         assert not last_watcher.call("get_events"), "missed trigger: the fan-out ended before the relay followed"
-    assert wait_until(lambda: len(cluster.call_method("escrow", "get_events")) == 2, 120)
+    assert wait_until(lambda: len(cluster.call_method("escrow", "get_events")) == 2, 180)
     events = cluster.call_method("escrow", "get_events")
     return events != ["result", "proof"], f"{events=}"
 

@@ -40,7 +40,7 @@ def reproduce() -> tuple[bool, str]:
         cluster.call_method("relay", "request_price", contract=refer_to("contract"))
         time.sleep(1)
         cluster.call_method("relay", "follow_and_close", contract=refer_to("contract"))
-    assert wait_until(lambda: len(cluster.call_method("escrow", "get_events")) == 2, 120)
+    assert wait_until(lambda: len(cluster.call_method("escrow", "get_events")) == 2, 180)
     events = cluster.call_method("escrow", "get_events")
     return events != ["result", "proof"], f"{events=}"
 

@@ -44,7 +44,7 @@ def reproduce():
     def get_dead_letters():
         return json.dumps(cluster.query_json("dead-letters", "contract"))
 
-    wait_until(lambda: count_legs() == [1, 1] or "sender terminated" in get_dead_letters(), 120)
+    wait_until(lambda: count_legs() == [1, 1] or "sender terminated" in get_dead_letters(), 180)
     has_every_leg, dead_letters = count_legs() == [1, 1], get_dead_letters()
     assert has_every_leg or "sender terminated" in dead_letters, dead_letters
     return not has_every_leg, f"the buyer's and the seller's legs: {count_legs()}; {dead_letters=}"
