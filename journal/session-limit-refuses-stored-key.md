@@ -6,4 +6,8 @@
 
 **Cause.** `Targets::open_target` opens the node's session for requests without a key, even for a keyed one, whose session exists already. `convert_import_error` passes that refusal on as definite.
 
-**Test.** `connectors/session_limit_refuses_stored_key` is expected to fail.
+**Fix.** The refusal has an unknown outcome, like [every error that precedes the key's lookup](repeat-during-deploy.md). That node still needs a free session to return the result.
+
+**Test.** `connectors/session_limit_refuses_stored_key`.
+
+**Cost.** None.

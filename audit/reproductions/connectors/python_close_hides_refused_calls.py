@@ -20,7 +20,7 @@ CALL_COUNT, PADDING_BYTES = (17_000, 0) if SUSPENDS_TARGET else (300, 200_000)
 def submit_calls(cluster) -> collections.Counter | None:
     """Returns the number of refused calls by cause, or None if leaving the block raised an error."""
     calls = []
-    with Client(cluster.create_client_config()) as client:
+    with Client(cluster.create_client_config(), timeout_s=300) as client:
         try:
             with client.open_session(shard=2, sheds_load=SUSPENDS_TARGET or not IS_CONTROL) as session:
                 ledger = session.import_name("ledger")

@@ -11,6 +11,7 @@ from support import IS_CONTROL, run_scenario, start_cluster
 PATH = "components/ledger/call/record"
 SESSION_COUNT = 1000 if IS_CONTROL else 65_536
 WORKER_COUNT = 64
+TRANSIENT_STATUSES = (0, 429, 503)
 
 
 async def scenario():
@@ -21,8 +22,9 @@ async def scenario():
 
         async def open_sessions() -> None:
             for _ in indexes:
-                status, body = await cluster.send_request("sessions", {})
-                assert status in (200, 400), body
+                while (response := await cluster.send_request("sessions", {}))[0] in TRANSIENT_STATUSES:
+                    await asyncio.sleep(0.1)
+                assert response[0] in (200, 400), response
 
         await asyncio.gather(*(open_sessions() for _ in range(WORKER_COUNT)))
         answers = {

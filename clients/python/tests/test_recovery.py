@@ -63,3 +63,30 @@ def test_client_of_another_process_is_refused(cluster, session, monkeypatch):
         with pytest.raises(errors.ClientClosedError, match="after fork") as refusal:
             counter.call("increment", amount=1)
     assert not refusal.value.is_outcome_unknown
+
+
+def test_key_with_the_reserved_prefix_is_refused(cluster, client, session):
+    counter = session.import_name(cluster.deploy_component("counter_v1"))
+    with pytest.raises(errors.EncodeError, match="reserved"):
+        counter.call_with_key("\0invoice", "increment", amount=5)
+    with pytest.raises(errors.EncodeError, match="reserved"):
+        client.open_session(key="\0payments")
+    assert counter.call("get") == 0
+
+
+@pytest.mark.parametrize("key", [None, "refusals"])
+def test_leaving_a_session_reports_only_unread_refusals(cluster, client, key):
+    name = cluster.deploy_component("counter_v1")
+
+    def start_refused_calls(read_count):
+        with client.open_session(key=key) as session:
+            counter = session.import_name(name)
+            session.release_references(counter)
+            calls = [counter.start_call("get") for _ in range(2)]
+            for call in 2 * calls[:read_count]:
+                with pytest.raises(errors.InvalidRequestError):
+                    call.wait_for_ack()
+
+    start_refused_calls(read_count=2)
+    with pytest.raises(errors.InvalidRequestError):
+        start_refused_calls(read_count=1)

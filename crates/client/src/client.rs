@@ -9,7 +9,7 @@ use vatwork_types::{
     ComponentId, NodeId, ProcessId, SessionId, ShardId, TraceId,
     cluster_map::ClusterMap,
     control::{ControlRequest, ControlResponse},
-    request::{RequestBody, Response, ShardRequest},
+    request::{RequestBody, RequestError, Response, ShardRequest},
     session::{RequestOptions, SINGLE_USE_KEY_PREFIX, SessionOperation},
     status::NodeStatus,
 };
@@ -31,6 +31,7 @@ use crate::{
 
 /// Holds a session that has a key, unless its options name another shard.
 pub const FIRST_KERNEL_SHARD: ShardId = ShardId(1);
+const GENERATED_KEY_BYTES: usize = 32;
 
 /// One driver task and at most one connection per node, shared by all clones and sessions.
 #[derive(Clone)]
@@ -118,7 +119,7 @@ impl Client {
             (None, None) => self.get_topology().choose_shard()?,
         };
         let key = options.key.clone().unwrap_or_else(generate_single_use_key);
-        check_limit("key_bytes", key.len(), MAX_IDENTIFIER_BYTES)?;
+        check_key(&key)?;
         let (idle_timeout_s, process) = (options.get_idle_timeout_s(), generate_process_id());
         let request = ShardRequest::OpenSession {
             key,
@@ -214,12 +215,25 @@ impl Client {
 
 /// Returns a random key for a session or an idempotent command.
 pub fn generate_key() -> String {
-    format!("{:032x}", rand::random::<u128>())
+    format!("{:0GENERATED_KEY_BYTES$x}", rand::random::<u128>())
 }
 
 /// Returns a random key for a session or a command that only this client's resending repeats.
 pub fn generate_single_use_key() -> String {
     SINGLE_USE_KEY_PREFIX.to_owned() + &generate_key()
+}
+
+/// Refuses a key that the cluster would mistake for one from [`generate_single_use_key`], and delete.
+pub(crate) fn check_key(key: &str) -> Result<()> {
+    check_limit("key_bytes", key.len(), MAX_IDENTIFIER_BYTES)?;
+    let is_generated = |suffix: &str| {
+        suffix.len() == GENERATED_KEY_BYTES && suffix.bytes().all(|byte| byte.is_ascii_hexdigit())
+    };
+    if key.strip_prefix(SINGLE_USE_KEY_PREFIX).is_none_or(is_generated) {
+        return Ok(());
+    }
+    let message = format!("key={key:?} starts with U+0000, which is reserved; add a prefix to it");
+    Err(RequestError::Invalid { message }.into())
 }
 
 pub(crate) fn generate_process_id() -> ProcessId {

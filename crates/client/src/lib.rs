@@ -34,6 +34,7 @@ mod reply;
 mod session;
 mod takeover;
 pub mod transport;
+mod unread_refusals;
 mod window;
 
 pub use client::{

@@ -45,7 +45,15 @@ impl<R> Pending<R> {
     }
 
     pub(crate) fn from_error(session: &Session, error: Error, decoder: Decoder<R>) -> Self {
-        let reply = Reply::new(None);
+        Self::from_failed_reply(session, Reply::new(None), error, decoder)
+    }
+
+    pub(crate) fn from_failed_reply(
+        session: &Session,
+        reply: Arc<Reply>,
+        error: Error,
+        decoder: Decoder<R>,
+    ) -> Self {
         ReplySender::new(&reply).send_result(Err(error));
         Self::new(session, reply, decoder)
     }

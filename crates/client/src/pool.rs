@@ -84,7 +84,7 @@ impl SessionPool {
     pub async fn close_sessions(&self) -> Result<()> {
         let cells = std::mem::take(&mut *self.0.shards.0.lock());
         let sessions = cells.values().filter_map(|cell| Some(&cell.get()?.session));
-        futures::future::try_join_all(sessions.map(Session::close)).await.map(drop)
+        futures::future::join_all(sessions.map(Session::close)).await.into_iter().collect()
     }
 }
 

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use vatwork_abi::LocalName;
 use vatwork_types::request::Response;
 
-use crate::{Error, Result, name_table::NameTable};
+use crate::{Error, Result, name_table::NameTable, unread_refusals::UnreadRefusals};
 
 #[derive(Default)]
 pub(crate) struct Reply {
@@ -29,11 +29,42 @@ struct ReplyState {
     /// The names in the last response.
     result_names: Vec<LocalName>,
     waker: Option<Waker>,
+    /// Of a message's session, until the caller has received an error.
+    unread_refusals: Option<Arc<UnreadRefusals>>,
+}
+
+impl ReplyState {
+    fn set_result(&mut self, result: Result<Response>) {
+        if let Some(unread_refusals) = &self.unread_refusals {
+            match &result {
+                Err(error) if !self.is_acknowledged => unread_refusals.record_refusal(error),
+                _ => self.unread_refusals = None,
+            }
+        }
+        self.result = Some(result);
+    }
+
+    fn read_error(&mut self) -> Option<Error> {
+        let error = self.result.as_ref()?.as_ref().err()?.clone();
+        if let Some(unread_refusals) = self.unread_refusals.take() {
+            unread_refusals.record_read();
+        }
+        Some(error)
+    }
 }
 
 impl Reply {
     pub fn new(cleanup: Option<(Arc<NameTable>, u64)>) -> Arc<Self> {
-        Arc::new(Self { state: Mutex::default(), cleanup })
+        Self::with_refusal_tracking(cleanup, None)
+    }
+
+    /// Like [`Self::new`]. An error before the ack counts in `unread_refusals` until it is read.
+    pub fn with_refusal_tracking(
+        cleanup: Option<(Arc<NameTable>, u64)>,
+        unread_refusals: Option<Arc<UnreadRefusals>>,
+    ) -> Arc<Self> {
+        let state = ReplyState { unread_refusals, ..ReplyState::default() };
+        Arc::new(Self { state: Mutex::new(state), cleanup })
     }
 
     pub fn is_acknowledged(&self) -> bool {
@@ -43,10 +74,9 @@ impl Reply {
     /// Waits until the command is saved, and returns its promise's name if it asked for one.
     pub async fn wait_for_ack(&self) -> Result<Option<LocalName>> {
         poll_fn(|context| {
-            self.poll_state(context, |state| match &state.result {
-                _ if state.is_acknowledged => Some(Ok(state.promise)),
-                Some(Err(error)) => Some(Err(error.clone())),
-                _ => None,
+            self.poll_state(context, |state| match state.is_acknowledged {
+                true => Some(Ok(state.promise)),
+                false => state.read_error().map(Err),
             })
         })
         .await
@@ -54,9 +84,8 @@ impl Reply {
 
     /// A response is returned once; an error is returned every time.
     pub fn poll_result(&self, context: &Context<'_>) -> Poll<Result<Response>> {
-        self.poll_state(context, |state| match &state.result {
-            Some(Err(error)) => Some(Err(error.clone())),
-            _ => state.result.take(),
+        self.poll_state(context, |state| {
+            state.read_error().map(Err).or_else(|| state.result.take())
         })
     }
 
@@ -111,7 +140,7 @@ impl ReplySender {
     /// Like [`Self::send_result`], but the stored result is not discarded before that is called too.
     pub fn send_early_error(&self, error: Error) {
         let Some(reply) = &self.0 else { return };
-        reply.update_state(|state| state.result = Some(Err(error)));
+        reply.update_state(|state| state.set_result(Err(error)));
     }
 
     pub fn send_result(mut self, result: Result<Response>) {
@@ -126,7 +155,7 @@ impl ReplySender {
                 Ok(Response::Settled(Err(error))) => state.result_names.extend(error.iter_slots()),
                 _ => {}
             }
-            state.result = Some(result);
+            state.set_result(result);
         });
     }
 }

@@ -29,6 +29,7 @@ use vatwork_types::{
 
 use crate::{
     Client, Error, Pending, Reference, Result,
+    client::check_key,
     deferred_releases::DeferredReleases,
     dispatch::{LaneKey, Submission, Timing},
     error::check_limit,
@@ -37,6 +38,7 @@ use crate::{
     numbering::{NextSequence, Numbering, Origin},
     pending::{self, Decoder},
     reply::{Reply, ReplySender},
+    unread_refusals::UnreadRefusals,
     window::{Permit, Windows},
 };
 
@@ -136,6 +138,7 @@ pub(crate) struct SessionState {
     pub names: Arc<NameTable>,
     /// Empty under [`Cleanup::Automatic`].
     deferred_releases: Mutex<DeferredReleases>,
+    unread_refusals: Arc<UnreadRefusals>,
     drop_signal: Option<oneshot::Sender<u64>>,
 }
 
@@ -173,6 +176,7 @@ impl Session {
             windows,
             names: Arc::default(),
             deferred_releases: Mutex::default(),
+            unread_refusals: Arc::default(),
             drop_signal: Some(drop_sender),
         });
         let maintenance = Maintenance {
@@ -343,12 +347,13 @@ impl Session {
 
     /// Waits until every earlier command is saved, then frees the session's references and numbered
     /// results. Opening it by its key continues with its idempotency keys.
+    ///
+    /// If a call or a one-way message was refused, and its [`Pending`] has not returned that error,
+    /// this closes the session and then returns such an error.
     pub async fn close(&self) -> Result<()> {
         let SessionState { client, id, process, .. } = &*self.0;
-        client
-            .perform_operation(*id, *process, SessionOperation::Close, Timing::AfterAcks)
-            .await
-            .map(drop)
+        client.perform_operation(*id, *process, SessionOperation::Close, Timing::AfterAcks).await?;
+        self.0.unread_refusals.take_error().map_or(Ok(()), Err)
     }
 
     /// Submits a command made of raw names. With an idempotency `key`, it has no sequence number
@@ -390,17 +395,24 @@ impl Session {
         command: Result<Command>,
         decoder: Decoder<R>,
     ) -> Pending<R> {
+        let is_message =
+            matches!(command, Ok(Command::Call { .. } | Command::Send { .. }) | Err(_));
+        let unread_refusals = is_message.then(|| self.0.unread_refusals.clone());
         let admit_command = |command| {
             let command = check_command(key.as_deref(), command)?;
             Ok((self.acquire_permit(&command)?, command))
         };
         let (permit, command) = match command.and_then(admit_command) {
             Ok(admission) => admission,
-            Err(error) => return Pending::from_error(self, error, decoder),
+            Err(error) => {
+                let reply = Reply::with_refusal_tracking(None, unread_refusals);
+                return Pending::from_failed_reply(self, reply, error, decoder);
+            }
         };
         let trace = crate::generate_trace();
         if let Some(key) = key {
-            let (id, reply) = (CommandId::Key(key), Reply::new(None));
+            let (id, reply) =
+                (CommandId::Key(key), Reply::with_refusal_tracking(None, unread_refusals));
             let key_deadline = match options.key_deadline {
                 0 => self.get_key_deadline(),
                 deadline => deadline,
@@ -418,7 +430,8 @@ impl Session {
         *next_sequence += 1;
         self.0.has_numbered_commands.store(true, Relaxed);
         let is_automatic = self.0.cleanup == Cleanup::Automatic;
-        let reply = Reply::new(is_automatic.then(|| (self.0.names.clone(), sequence)));
+        let cleanup = is_automatic.then(|| (self.0.names.clone(), sequence));
+        let reply = Reply::with_refusal_tracking(cleanup, unread_refusals);
         let id = CommandId::Sequence(sequence);
         self.enqueue_operation(
             options,
@@ -488,7 +501,7 @@ fn check_command(key: Option<&str>, command: Command) -> Result<Command> {
     if key == Some("") {
         return Err(RequestError::Invalid { message: "the idempotency key is empty".into() }.into());
     }
-    check_limit("key_bytes", key.map_or(0, str::len), MAX_IDENTIFIER_BYTES)?;
+    key.map_or(Ok(()), check_key)?;
     match &command {
         Command::Call { method, arguments, .. } | Command::Send { method, arguments, .. } => {
             check_limit("method_bytes", method.len(), MAX_IDENTIFIER_BYTES)?;

@@ -89,6 +89,11 @@ pub(crate) fn admit_request(
                 caller.check_operator()?;
             }
         }
+        // An omitted field is empty, so unrelated processes would share one session.
+        RequestBody::Shard(_, ShardRequest::OpenSession { key, .. }) if key.is_empty() => {
+            let message = "the session's key is empty; use a random key for a new session".into();
+            return Err(RequestError::Invalid { message });
+        }
         RequestBody::Shard(
             _,
             ShardRequest::Session { .. }

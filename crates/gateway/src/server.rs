@@ -191,7 +191,9 @@ impl Server {
         }
         let server = self.clone();
         async move {
+            let has_key = http::has_idempotency_key(&request);
             let response = server.route_request(request.map(Body::new), caller, &holder).await;
+            let response = if has_key { http::mark_inconclusive_error(response) } else { response };
             phase.inspect(|phase| phase.advance());
             let budgets = &server.gateway.0.budgets;
             Ok(response.map(|body| budgets.charge_response(holder, head_lease, body)))

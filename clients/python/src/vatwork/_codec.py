@@ -23,6 +23,8 @@ if TYPE_CHECKING:
     from vatwork.session import Session
 
 MAX_BODY_BYTES = 1 << 20
+# Nobody repeats a key with this prefix, so closing a session frees the outcomes under it.
+SINGLE_USE_KEY_PREFIX = "\0"
 MAX_SLOT_COUNT = 4096
 MAX_IDENTIFIER_BYTES = 128
 REFERENCE_PREFIX = b"\xa1\xf6"
@@ -141,6 +143,16 @@ def check_identifier(parameter: str, text: object) -> None:
     except UnicodeError as error:
         raise errors.EncodeError(f"{parameter}={text!r} is not valid Unicode") from error
     check_limit(f"{parameter}_bytes", byte_count, MAX_IDENTIFIER_BYTES)
+
+
+def check_key(parameter: str, key: str) -> None:
+    check_identifier(parameter, key)
+    if not key:
+        raise errors.EncodeError(f"{parameter}='' is empty")
+    if key.startswith(SINGLE_USE_KEY_PREFIX):
+        raise errors.EncodeError(
+            f"{parameter}={key!r} starts with U+0000, which is reserved; add a prefix to it"
+        )
 
 
 def find_slot_index(entries: Mapping[Any, Any], slot_count: int) -> int | None:

@@ -9,6 +9,7 @@ target's. A lane sends in submission order, and resends from its oldest request.
 
 import itertools
 import math
+import threading
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator
 from concurrent.futures import Future
@@ -69,11 +70,39 @@ def copy_error(error: errors.VatworkError) -> errors.VatworkError:
     return duplicate
 
 
+class UnreadRefusals:
+    """Counts a session's refused commands whose error the application has not received."""
+
+    def __init__(self) -> None:
+        # Reentrant, because a signal handler may read a result.
+        self._lock = threading.RLock()
+        self._unread_count = 0
+        self._error: errors.VatworkError | None = None
+
+    def record_refusal(self, submission: "Submission", error: errors.VatworkError) -> None:
+        """Keeps the first `error`, unless a later one has an unknown outcome."""
+        with self._lock:
+            if not self._unread_count or error.is_outcome_unknown:
+                self._error = error
+            self._unread_count += 1
+            submission.unread_refusals = self
+
+    def record_read(self, submission: "Submission") -> None:
+        with self._lock:
+            refusals, submission.unread_refusals = submission.unread_refusals, None
+            self._unread_count -= refusals is not None
+
+    def find_error(self) -> errors.VatworkError | None:
+        return self._error if self._unread_count else None
+
+
 @dataclass(slots=True)
 class SaveStatus:
-    """Whether a session has ended before one of its commands was acknowledged."""
+    """Whether one of a session's commands has failed before it was acknowledged."""
 
+    refusals: UnreadRefusals = field(default_factory=UnreadRefusals)
     error: errors.VatworkError | None = None
+    """One of `SESSION_ENDING_ERRORS`."""
     is_reported: bool = False
     """Such an error has been raised to the application since it last submitted a command."""
 
@@ -93,6 +122,8 @@ class Submission:
     permit: Permit | None = None
     save_status: SaveStatus | None = None
     """Of a command's session."""
+    unread_refusals: UnreadRefusals | None = None
+    """Counts this command until the application receives its refusal."""
     trace: int = 0
     """Kept here, because a fetch replaces `request` once the command is saved."""
     attempt_count: int = 0
@@ -117,6 +148,8 @@ class Submission:
         if isinstance(self.outcome, errors.VatworkError):
             if self.save_status and isinstance(self.outcome, SESSION_ENDING_ERRORS):
                 self.save_status.is_reported = True
+            if refusals := self.unread_refusals:
+                refusals.record_read(self)
             raise copy_error(self.outcome)
         assert self.outcome is not None
         return self.outcome
@@ -140,9 +173,11 @@ class Submission:
         )
 
     def set_error(self, error: errors.VatworkError) -> None:
-        is_unsaved = isinstance(error, SESSION_ENDING_ERRORS) and not self.is_acknowledged
-        if self.save_status and is_unsaved:
-            self.save_status.error = error
+        if self.save_status and not self.is_acknowledged:
+            if isinstance(error, SESSION_ENDING_ERRORS):
+                self.save_status.error = error
+            else:
+                self.save_status.refusals.record_refusal(self, error)
         self.outcome = error
         self.wake_waiters()
 

@@ -8,7 +8,7 @@ import secrets
 import uuid
 from typing import Self
 
-from vatwork._codec import check_identifier
+from vatwork._codec import SINGLE_USE_KEY_PREFIX, check_identifier, check_key
 from vatwork._dispatcher import Submission
 from vatwork._driver import Driver
 from vatwork._window import ClientBudget, Windows
@@ -22,8 +22,6 @@ from vatwork.v1.value_pb2 import Empty
 
 CONTROL_SHARD = 0
 FIRST_KERNEL_SHARD = 1
-# Nobody opens such a session again, so closing it frees its idempotency keys too.
-SINGLE_USE_KEY_PREFIX = "\0"
 
 
 def generate_process_id() -> int:
@@ -78,7 +76,7 @@ class Client:
         if shard is None:
             shard = self._choose_shard() if key is None else FIRST_KERNEL_SHARD
         if key is not None:
-            check_identifier("key", key)
+            check_key("key", key)
         if not 0 <= idle_timeout_s < 2**32:
             raise EncodeError(f"idle_timeout_s={idle_timeout_s} is outside 0 to 2**32 - 1")
         steps = self._open_session(shard, key, math.ceil(idle_timeout_s), sheds_load, takes_over)

@@ -15,11 +15,12 @@ from vatwork._dispatcher import (
     SaveStatus,
     SpecialLane,
     Submission,
+    UnreadRefusals,
+    copy_error,
     format_component_id,
 )
 from vatwork._driver import Driver
 from vatwork._window import Permit, Windows
-from vatwork.errors import EncodeError
 from vatwork.pending import Pending, Steps
 from vatwork.reference import Reference
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
@@ -124,7 +125,8 @@ class Session:
         """Waits until every submitted call is saved, then frees all but the idempotency keys.
 
         If the session ended before a call was saved, this raises that call's error, unless the
-        application has already received one.
+        application has already received one. It also raises if a call was refused, and its
+        `Pending` has not raised that error.
         """
 
         def close_session() -> Steps[None]:
@@ -135,9 +137,12 @@ class Session:
         self._driver.run_operation(close_session())
 
     def _check_save_status(self) -> None:
-        if self._save_status.error and not self._save_status.is_reported:
-            self._save_status.is_reported = True
-            raise self._save_status.error
+        status = self._save_status
+        refusals, status.refusals = status.refusals, UnreadRefusals()
+        error = status.error or refusals.find_error()
+        if error and not status.is_reported:
+            status.is_reported = True
+            raise copy_error(error)
 
     def _leave_keyed_session(self) -> Steps[None]:
         """No later process would discard the results of this one's numbered commands."""
@@ -252,9 +257,7 @@ class Session:
     def _submit_keyed_call(
         self, target: Reference, idempotency_key: str, method: str, arguments: Mapping[str, object]
     ) -> Pending:
-        _codec.check_identifier("idempotency_key", idempotency_key)
-        if not idempotency_key:
-            raise EncodeError("idempotency_key='' is empty")
+        _codec.check_key("idempotency_key", idempotency_key)
         return self._submit_message(target, method, arguments, idempotency_key=idempotency_key)
 
     def _create_submission(self, operation: SessionRequest) -> Submission:

@@ -26,7 +26,7 @@ use crate::{LocalName, Value};
 use decoder::Decoder;
 pub use error::CodecError;
 use items::count_names;
-pub use tree::Item;
+pub use tree::{Item, StandaloneItem};
 
 /// A type that keeps every item of its input passes this name to `deserialize_newtype_struct`. That
 /// acts as `deserialize_any`, but spares [`decode_arguments`] a search for dropped input.

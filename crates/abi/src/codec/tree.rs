@@ -2,7 +2,10 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{self, DeserializeSeed},
+};
 use serde_bytes::ByteBuf;
 
 use super::{Slot, VERBATIM_TYPE_NAME};
@@ -32,11 +35,35 @@ fn serialize_entries<S: Serializer>(
 
 impl<'de> Deserialize<'de> for Item {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_newtype_struct(VERBATIM_TYPE_NAME, ItemVisitor)
+        ItemVisitor { accepts_missing_slots: false }.deserialize(deserializer)
     }
 }
 
-struct ItemVisitor;
+/// An [`Item`] in which a map `{null: N}` stays a map if the value has no slot `N`. It must not move
+/// into another body, whose slot `N` it would then designate.
+pub struct StandaloneItem(pub Item);
+
+impl<'de> Deserialize<'de> for StandaloneItem {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        ItemVisitor { accepts_missing_slots: true }.deserialize(deserializer).map(Self)
+    }
+}
+
+/// Limits the allocation for an array's declared length, before its elements are read.
+const MAX_RESERVED_ITEM_COUNT: usize = (1 << 20) / size_of::<Item>();
+
+#[derive(Clone, Copy)]
+struct ItemVisitor {
+    accepts_missing_slots: bool,
+}
+
+impl<'de> DeserializeSeed<'de> for ItemVisitor {
+    type Value = Item;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Item, D::Error> {
+        deserializer.deserialize_newtype_struct(VERBATIM_TYPE_NAME, self)
+    }
+}
 
 macro_rules! visit_scalars {
     ($($method:ident($scalar:ty) => $variant:ident,)*) => {$(
@@ -76,16 +103,24 @@ impl<'de> de::Visitor<'de> for ItemVisitor {
         Ok(Item::Null)
     }
 
-    fn visit_seq<A: de::SeqAccess<'de>>(self, array: A) -> Result<Item, A::Error> {
-        Vec::deserialize(de::value::SeqAccessDeserializer::new(array)).map(Item::Array)
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut array: A) -> Result<Item, A::Error> {
+        let capacity = array.size_hint().unwrap_or(0).min(MAX_RESERVED_ITEM_COUNT);
+        let mut elements = Vec::with_capacity(capacity);
+        while let Some(element) = array.next_element_seed(self)? {
+            elements.push(element);
+        }
+        Ok(Item::Array(elements))
     }
 
     fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<Item, A::Error> {
-        let entries = std::iter::from_fn(|| map.next_entry().transpose());
+        let entries = std::iter::from_fn(|| map.next_entry_seed(self, self).transpose());
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
         match entries[..] {
             [(Item::Null, Item::Unsigned(index))] => {
-                Slot::from_index(index.try_into().unwrap_or(usize::MAX)).map(Item::Name)
+                match Slot::from_index(index.try_into().unwrap_or(usize::MAX)) {
+                    Err(_) if self.accepts_missing_slots => Ok(Item::Map(entries)),
+                    slot => slot.map(Item::Name),
+                }
             }
             _ => Ok(Item::Map(entries)),
         }

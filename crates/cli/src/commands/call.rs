@@ -12,7 +12,6 @@ use vatwork_client::{
 };
 use vatwork_types::{
     ComponentId, TraceId,
-    request::RequestError,
     session::{Command, RequestOptions},
 };
 
@@ -58,13 +57,26 @@ struct FailureReport<E> {
     trace: Option<TraceId>,
 }
 
+#[derive(Clone, Copy)]
+enum Progress {
+    ReadingInput,
+    /// Connecting, opening the session and importing the target.
+    Preparing,
+    Submitted(TraceId),
+}
+
 /// A result is always printed as JSON, and with `--json` so is a failure.
 pub fn run(mut arguments: Arguments) -> Result<()> {
     if arguments.idempotency_key.is_some() {
         arguments.session.get_or_insert_with(|| "default".into());
     }
-    let mut trace = None;
-    let (error, is_outcome_unknown, printed) = match arguments.perform_call(&mut trace) {
+    let mut progress = Progress::ReadingInput;
+    let outcome = arguments.perform_call(&mut progress);
+    let trace = match progress {
+        Progress::Submitted(trace) => Some(trace),
+        _ => None,
+    };
+    let (error, is_outcome_unknown, printed) = match outcome {
         Ok(Ok(result)) => {
             return match arguments.output.print_summary(&result, &result) {
                 Err(error) if !crate::is_broken_pipe(&error) => {
@@ -86,16 +98,13 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
             (anyhow!(message), rejection.is_outcome_unknown(), printed)
         }
         Err(cause) => {
-            let is_unknown = match (trace, cause.downcast_ref()) {
-                (Some(_), error) => error.is_none_or(Error::is_outcome_unknown),
-                // A shard that has lost commits cannot tell whether a call with this key has run.
-                (
-                    None,
-                    Some(Error::Refused(
-                        RequestError::Conflict { .. } | RequestError::ShardLost { .. },
-                    )),
-                ) => arguments.idempotency_key.is_some(),
-                (None, _) => false,
+            let is_unknown = match progress {
+                Progress::ReadingInput => false,
+                // The key has not been looked up, so an earlier call with it may have run.
+                Progress::Preparing => arguments.idempotency_key.is_some(),
+                Progress::Submitted(_) => {
+                    cause.downcast_ref().is_none_or(Error::is_outcome_unknown)
+                }
             };
             let error = json!({"kind": "no_result", "message": format!("{cause:#}"), "outcome_unknown": is_unknown});
             let printed = arguments.output.print_report(&FailureReport { error, trace }, |_| ());
@@ -117,8 +126,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
 type CallOutcome = Result<JsonBody, (Rejection, Option<ComponentId>)>;
 
 impl Arguments {
-    /// Sets `trace` once the call is submitted.
-    fn perform_call(&self, trace: &mut Option<TraceId>) -> Result<CallOutcome> {
+    fn perform_call(&self, progress: &mut Progress) -> Result<CallOutcome> {
         let value = match input::read_call_arguments(&self.arguments) {
             Err(ref error)
                 if let Some(error @ TranscodeError::DuplicateKey { .. }) = error.downcast_ref() =>
@@ -132,11 +140,9 @@ impl Arguments {
             let mut texts = value.slots.iter().chain([&self.target]);
             texts.try_for_each(|text| input::refuse_local_name(text))?;
         }
+        *progress = Progress::Preparing;
         let call = async |operator: &Operator| {
-            let target = match self.import_target(operator).await {
-                Ok(target) => target,
-                Err(error) => return Err(self.convert_import_error(operator, error).await),
-            };
+            let target = self.import_target(operator).await?;
             let session = target.get_session();
             let value = input::resolve_references(operator, session, value).await?;
             let command = self.build_command(&target, session.extract_names(&value)?);
@@ -145,7 +151,7 @@ impl Arguments {
             let key = key.or_else(|| self.session.is_some().then(generate_single_use_key));
             let options = RequestOptions { is_sequential: true, ..RequestOptions::default() };
             let pending = session.submit_raw_command_with(options, key, command);
-            *trace = Some(pending.get_trace());
+            *progress = Progress::Submitted(pending.get_trace());
             if self.show_trace {
                 eprintln!("trace={}", pending.get_trace());
             }
@@ -167,21 +173,6 @@ impl Arguments {
                 None => error,
             })
         })
-    }
-
-    /// A target that resolves but has no row may have run the key before its shard was replaced.
-    async fn convert_import_error(
-        &self,
-        operator: &Operator,
-        error: anyhow::Error,
-    ) -> anyhow::Error {
-        if self.idempotency_key.is_some()
-            && let Some(Error::Refused(RequestError::NotFound { message })) = error.downcast_ref()
-            && resolve_component(operator, &self.target).await.is_ok()
-        {
-            return Error::Refused(RequestError::ShardLost { message: message.clone() }).into();
-        }
-        error
     }
 
     async fn import_target(&self, operator: &Operator) -> Result<Reference> {

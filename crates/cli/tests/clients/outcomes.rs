@@ -121,3 +121,32 @@ async fn every_failure_says_whether_the_call_may_have_taken_effect() {
     let report = http.post_json("sessions/s1.1.999/references/object:1.1/call/run", json!({}), 404);
     assert_eq!(report["error"]["outcome_unknown"], true);
 }
+
+#[test]
+fn keyed_failure_has_an_unknown_outcome_unless_it_is_malformed_or_its_key_was_looked_up() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    let http = HttpClient::new(&cluster, 1);
+    let send_keyed_request = |name: &str, options: &[&str]| {
+        let options = [&["-H", "Idempotency-Key: invoice"], options].concat();
+        let path = format!("components/{name}/call/increment");
+        let (status, body) = http.send_request("POST", &path, &options);
+        (
+            status,
+            serde_json::from_str::<Value>(&body).unwrap()["error"]["outcome_unknown"].as_bool(),
+        )
+    };
+    assert_eq!(send_keyed_request("counter", &["-d", r#"{"amount":1}"#]), (200, None));
+    assert_eq!(send_keyed_request("counter", &["-d", r#"{"amount":2}"#]), (409, Some(false)));
+    assert_eq!(send_keyed_request("counter", &["-d", "{"]), (400, Some(false)));
+    assert_eq!(send_keyed_request("absent", &[]), (404, Some(true)));
+    assert_eq!(send_keyed_request("counter", &["--oauth2-bearer", "wrong"]), (401, Some(true)));
+    let report = http.post_json("components/absent/call/increment", json!({}), 404);
+    assert_eq!(report["error"]["outcome_unknown"], false);
+
+    for (arguments, expected) in [("absent get", true), ("counter get {", false)] {
+        let output = cluster.execute(&format!("call {arguments} --idempotency-key order --json"));
+        let report = serde_json::from_slice::<Value>(&output.stdout).unwrap();
+        assert_eq!(report["error"]["outcome_unknown"], expected, "{report}");
+    }
+}

@@ -406,3 +406,40 @@ fn key_of_an_http_session_opens_it_once_and_continues_it() {
     }
     cluster.assert_failure("call counter get --session a --idempotency-key=", "key is empty");
 }
+
+#[tokio::test]
+async fn close_reports_only_unread_refusals() {
+    let cluster = TestCluster::start(1);
+    let client = cluster.connect().await;
+    for read_count in [2, 1] {
+        let session = client.open_session(SessionOptions::default()).await.unwrap();
+        let unknown_object = session.restore_reference("object:1.999".parse().unwrap());
+        let mut calls = [(); 2].map(|()| unknown_object.call::<u64>("get", &json!({})));
+        for call in &mut calls[..read_count] {
+            call.wait_for_ack().await.unwrap_err();
+            call.await.unwrap_err();
+        }
+        let result = session.close().await;
+        match read_count {
+            2 => result.unwrap(),
+            _ => assert!(
+                matches!(result, Err(Error::Refused(RequestError::Invalid { .. }))),
+                "{result:?}"
+            ),
+        }
+    }
+}
+
+#[tokio::test]
+async fn empty_and_reserved_keys_are_refused() {
+    let cluster = TestCluster::start(1);
+    let client = cluster.connect().await;
+    let session = client.open_session(SessionOptions::default()).await.unwrap();
+    for (key, expected) in [("", "is empty"), ("\0invoice", "is reserved")] {
+        let options = SessionOptions { key: Some(key.into()), ..Default::default() };
+        assert_contains(&client.open_session(options).await.unwrap_err().to_string(), expected);
+        let command = vatwork_types::session::Command::Release { names: Vec::new() };
+        let error = session.submit_raw_command(Some(key.into()), command).await.unwrap_err();
+        assert_contains(&error.to_string(), expected);
+    }
+}

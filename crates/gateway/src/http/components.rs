@@ -43,19 +43,17 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     if let Some(target) = targets.find_cached_target(&name) {
         invocation.check_key(&name, &target).await?;
         let result = invocation.submit(&target, true, method.clone(), arguments.clone()).await;
-        if !result.as_ref().is_err_and(|error| invocation.can_repeat_after(error)) {
+        if !result.as_ref().is_err_and(|failure| invocation.can_repeat_after(&failure.error)) {
             return result?.render_result(client).await;
         }
-        let error = result.err().filter(Error::is_outcome_unknown);
+        let error = result.err().map(|failure| failure.error).filter(Error::is_outcome_unknown);
         unknown_outcome = error.map(|error| (target.component, error));
         targets.evict_target(&name, &target);
     }
     let may_be_saved = unknown_outcome.is_some();
     let submission = async {
-        let component = Box::pin(client.resolve_name(&name)).await;
-        let component = component.map_err(|error| invocation.convert_preparation_error(error))?;
-        let target = Box::pin(targets.get_or_open_target(client, &name, component)).await;
-        let target = target.map_err(|error| invocation.convert_import_error(error))?;
+        let component = Box::pin(client.resolve_name(&name)).await?;
+        let target = Box::pin(targets.get_or_open_target(client, &name, component)).await?;
         // The key makes a repetition safe only on the same component.
         if let Some((_, error)) =
             unknown_outcome.filter(|(component, _)| *component != target.component)
@@ -80,14 +78,21 @@ pub(super) async fn get_generation(Head(context, name): Head<String>) -> ApiResu
     Ok(Json(json!({"component": component, "generation": generation})).into_response())
 }
 
-/// A shard that has lost commits refuses an open or a query as a `Conflict`. Those have no effect,
-/// but the shard can no longer tell whether a request with the key has run.
-fn convert_key_lookup_error(error: Error) -> Error {
-    match error {
-        Error::Refused(RequestError::Conflict { message }) => {
-            RequestError::ShardLost { message }.into()
-        }
-        error => error,
+struct SubmissionFailure {
+    error: Error,
+    /// Whether the command was sent to the session, which looks up its key.
+    is_submitted: bool,
+}
+
+impl From<Error> for SubmissionFailure {
+    fn from(error: Error) -> Self {
+        Self { error, is_submitted: false }
+    }
+}
+
+impl From<SubmissionFailure> for ApiError {
+    fn from(SubmissionFailure { error, is_submitted }: SubmissionFailure) -> Self {
+        if is_submitted { Self::from_submission_error(error) } else { error.into() }
     }
 }
 
@@ -101,28 +106,11 @@ struct Invocation<'a> {
 }
 
 impl Invocation<'_> {
-    fn convert_preparation_error(&self, error: Error) -> Error {
-        if self.key.is_some() { convert_key_lookup_error(error) } else { error }
-    }
-
-    /// A named component without a row may have run this key before its shard was replaced.
-    fn convert_import_error(&self, error: Error) -> ApiError {
-        match error {
-            Error::Refused(RequestError::NotFound { .. }) if self.key.is_some() => {
-                ApiError::from(error).with_unknown_outcome(true)
-            }
-            error => self.convert_preparation_error(error).into(),
-        }
-    }
-
     /// A repeat of a request to a predecessor has the same bytes as a new request that reuses its
     /// key. Running it is wrong for the former, and the stored outcome is wrong for the latter.
     async fn check_key(&self, name: &str, target: &Target) -> ApiResult<()> {
         let Some(key) = &self.key else { return Ok(()) };
-        let predecessor = target.find_predecessor(self.client, key).await;
-        let Some(predecessor) =
-            predecessor.map_err(|error| self.convert_preparation_error(error))?
-        else {
+        let Some(predecessor) = target.find_predecessor(self.client, key).await? else {
             return Ok(());
         };
         let message = format!(
@@ -140,14 +128,16 @@ impl Invocation<'_> {
         is_target_cached: bool,
         method: String,
         arguments: Value,
-    ) -> Result<SubmittedCommand, Error> {
+    ) -> Result<SubmittedCommand, SubmissionFailure> {
         let root = match self.key {
-            Some(_) => (target.get_keyed_root(self.client).await)
-                .map_err(|error| self.convert_preparation_error(error))?,
+            Some(_) => target.get_keyed_root(self.client).await?,
             None => &target.root,
         };
-        let permit =
-            target.unsaved_bytes.clone().try_acquire_many_owned(self.size).or(Err(TARGET_FULL))?;
+        let permit = target
+            .unsaved_bytes
+            .clone()
+            .try_acquire_many_owned(self.size)
+            .or(Err(Error::from(TARGET_FULL)))?;
         let command = build_invocation(self.is_one_way, root.get_name(), method, arguments);
         let options = RequestOptions {
             is_sequential: true,
@@ -159,7 +149,8 @@ impl Invocation<'_> {
         let pending =
             root.get_session().submit_raw_command_with(options, self.key.clone(), command);
         let mut command = SubmittedCommand::new(root, self.key.is_some(), pending, Some(permit));
-        command.wait_for_ack().await.map(|()| command)
+        let result = command.wait_for_ack().await;
+        result.map(|()| command).map_err(|error| SubmissionFailure { error, is_submitted: true })
     }
 
     /// A command whose session has ended may have been saved, and only an unexpired key tells.
@@ -177,19 +168,10 @@ impl Invocation<'_> {
 pub(super) async fn fetch_result(Head(context, (name, key)): Head<(String, String)>) -> ApiResult {
     context.caller.check_name(&name)?;
     let LocalClient { client, targets, .. } = context.get_local_client().await?;
-    let find_session = async {
-        let target = targets.get_verified_target(client, &name).await?;
-        match target.find_predecessor(client, &key).await? {
-            Some(predecessor) => join_keyed_session(client, predecessor).await,
-            None => Ok(target.get_keyed_root(client).await?.get_session().clone()),
-        }
+    let target = targets.get_verified_target(client, &name).await?;
+    let session = match target.find_predecessor(client, &key).await? {
+        Some(predecessor) => join_keyed_session(client, predecessor).await?,
+        None => target.get_keyed_root(client).await?.get_session().clone(),
     };
-    let session = find_session.await.map_err(|error| match error {
-        // The component may have run this key before its shard was replaced.
-        Error::Refused(RequestError::NotFound { .. }) => {
-            ApiError::from(error).with_unknown_outcome(true)
-        }
-        error => convert_key_lookup_error(error).into(),
-    })?;
     SubmittedCommand::fetch_outcome(session, key).render_result(client).await
 }

@@ -13,10 +13,12 @@ use vatwork_client::Error;
 use vatwork_types::{ComponentId, overload::Cause, request::RequestError};
 
 /// Any failure other than the rejection of a saved command.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct ApiError {
     #[serde(skip)]
     status: StatusCode,
+    #[serde(skip)]
+    is_conclusive: bool,
     kind: &'static str,
     message: String,
     outcome_unknown: bool,
@@ -32,6 +34,7 @@ impl ApiError {
     pub fn new(status: StatusCode, kind: &'static str, message: impl ToString) -> Self {
         Self {
             status,
+            is_conclusive: false,
             kind,
             message: message.to_string(),
             outcome_unknown: false,
@@ -46,8 +49,21 @@ impl ApiError {
         Self { outcome_unknown, ..self }
     }
 
+    /// Keeps `outcome_unknown` as it is for a keyed request too. That requires a malformed request,
+    /// a refusal by the shard that has looked up the key, or a 429, which asks for a repetition.
+    pub(super) fn into_conclusive(self) -> Self {
+        Self { is_conclusive: true, ..self }
+    }
+
+    /// For the error of a request that was sent to the shard that stores its key.
+    pub(super) fn from_submission_error(error: Error) -> Self {
+        let is_refusal = matches!(error, Error::Refused(_));
+        let error = Self::from(error);
+        if is_refusal { error.into_conclusive() } else { error }
+    }
+
     pub fn from_invalid_input(message: impl ToString) -> Self {
-        Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
+        Self::new(StatusCode::BAD_REQUEST, "invalid_request", message).into_conclusive()
     }
 }
 
@@ -83,7 +99,7 @@ impl From<Error> for ApiError {
                 retry_after_ms: Some(retry_after.as_millis() as u64),
                 overload_cause: Some(overload.cause),
                 overloaded_component: overload.component,
-                ..Self::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", error)
+                ..Self::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", error).into_conclusive()
             },
             Error::Unauthenticated(message) => {
                 Self::new(StatusCode::UNAUTHORIZED, "unauthenticated", message)
@@ -105,6 +121,9 @@ impl IntoResponse for ApiError {
         };
         let mut response = render_error(self.status, &self);
         response.headers_mut().extend(header);
+        if !self.is_conclusive && !self.outcome_unknown {
+            response.extensions_mut().insert(self);
+        }
         response
     }
 }

@@ -22,7 +22,7 @@ use vatwork_types::{ComponentId, TraceId, session::Command};
 use super::{ApiError, error::render_error};
 use crate::{Gateway, arrival::ArrivalTime, authentication::Caller, local_client::LocalClient};
 
-const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+pub(super) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const TRACE_HEADER: HeaderName = HeaderName::from_static("vatwork-trace");
 
 pub(super) type ApiResult<T = Response> = Result<T, ApiError>;
@@ -127,6 +127,7 @@ impl JsonText {
             TranscodeError::DuplicateKey { .. } => {
                 let reason = Reason::<LocalName>::InvalidArguments { message: error.to_string() };
                 ApiError::new(select_status(&reason), reason.get_kind_name(), JsonReason(&reason))
+                    .into_conclusive()
             }
             _ => ApiError::from_invalid_input(error),
         })?;
@@ -135,7 +136,7 @@ impl JsonText {
 }
 
 pub(super) fn describe_excess(message: impl ToString) -> ApiError {
-    ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
+    ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message).into_conclusive()
 }
 
 pub(super) fn parse_name(text: &str) -> ApiResult<LocalName> {

@@ -9,6 +9,7 @@ mod predecessors;
 mod sessions;
 mod submitted_command;
 mod targets;
+mod unchecked_keys;
 
 use axum::{
     Router,
@@ -22,6 +23,7 @@ pub use error::ApiError;
 pub(crate) use key_deadlines::KeyDeadlines;
 pub(crate) use predecessors::may_store_keys;
 pub(crate) use targets::Targets;
+pub(crate) use unchecked_keys::{has_idempotency_key, mark_inconclusive_error};
 use vatwork_api::json::MAX_JSON_BYTES;
 
 use crate::{Gateway, isolation::refuse_while_cut_off};
@@ -51,10 +53,10 @@ pub(crate) fn build_router(gateway: Gateway) -> Router {
         .route_layer(from_fn_with_state(gateway.clone(), refuse_while_cut_off))
         .method_not_allowed_fallback(async |method: axum::http::Method| {
             let message = format!("this path does not allow HTTP method={method}; see the Allow header (calls use POST)");
-            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "invalid_request", message)
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "invalid_request", message).into_conclusive()
         })
         .fallback(async || {
-            ApiError::new(StatusCode::NOT_FOUND, "not_found", "no such path; see /v1/openapi.yaml")
+            ApiError::new(StatusCode::NOT_FOUND, "not_found", "no such path; see /v1/openapi.yaml").into_conclusive()
         })
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .with_state(gateway)

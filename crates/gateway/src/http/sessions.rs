@@ -16,6 +16,7 @@ use vatwork_types::{
 };
 
 use super::{
+    ApiError,
     message::{ApiResult, Context, Head, JsonText, build_invocation, parse_name, render_outcome},
     predecessors::find_session_shard,
 };
@@ -51,10 +52,11 @@ pub(super) async fn open_session(Head(context, ()): Head<()>, body: JsonText) ->
         sheds_load: true,
         process: Default::default(),
     };
-    match client.send_request(ClientRequest::Routed(RequestBody::Shard(shard, request))).await? {
+    let request = ClientRequest::Routed(RequestBody::Shard(shard, request));
+    match client.send_request(request).await.map_err(ApiError::from_submission_error)? {
         Response::SessionOpened { idle_timeout_s: stored_s, .. } if stored_s != idle_timeout_s => {
             let message = format!("the key has opened a session with idle_timeout_s={stored_s}");
-            Err(RequestError::Conflict { message }.into())
+            Err(ApiError::from(RequestError::Conflict { message }).into_conclusive())
         }
         Response::SessionOpened { session, .. } => {
             Ok(Json(json!({"session": session})).into_response())
@@ -147,7 +149,7 @@ async fn submit_command(mut context: Context, session: SessionId, command: Comma
     let request = ClientRequest::with_options(session, options, operation);
     let response = match is_cancellable {
         true => perform_watch(client.clone(), request, session, id).await?,
-        false => client.try_send_request(request).await?,
+        false => client.try_send_request(request).await.map_err(ApiError::from_submission_error)?,
     };
     render_response(client, Some(session), response, Some(trace)).await
 }

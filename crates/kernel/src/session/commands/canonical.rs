@@ -4,22 +4,23 @@ use std::cmp::Ordering;
 
 use vatwork_abi::{
     Value,
-    codec::{Item, decode_value, encode_value},
+    codec::{Item, StandaloneItem, decode_value, encode_message},
 };
 
 /// Sorts the entries of one map, whose keys and values are sorted already.
 pub type MapSorter<'a> = &'a mut dyn FnMut(&mut [(Item, Item)]);
 
 /// Encodes `arguments` again with each map sorted, which also numbers the slots in their new order.
-/// `None` if the body is invalid. `item_count` grows by the number of items.
+/// `None` if the body is invalid, or if one of its maps would then read as a reference. `item_count`
+/// grows by the number of items.
 pub fn sort_arguments(
     arguments: &Value,
     sort_map: MapSorter<'_>,
     item_count: &mut u64,
 ) -> Option<Value> {
-    let mut item = decode_value(arguments).ok()?;
+    let StandaloneItem(mut item) = decode_value(arguments).ok()?;
     sort_item(&mut item, sort_map, item_count);
-    encode_value(&item).ok()
+    encode_message(&item).ok()
 }
 
 fn sort_item(item: &mut Item, sort_map: MapSorter<'_>, item_count: &mut u64) {

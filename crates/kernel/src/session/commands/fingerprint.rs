@@ -159,6 +159,19 @@ mod tests {
     }
 
     #[test]
+    fn order_has_no_effect_beside_a_map_from_null_to_an_integer() {
+        let create_arguments = |fields: [&str; 2], amount| {
+            let amounts = Item::Map(vec![(Item::Null, Item::Unsigned(amount))]);
+            create_map(&fields.map(create_text), |_| {
+                Item::Array(vec![create_name(2), amounts.clone()])
+            })
+        };
+        let expected = hash_arguments(&create_arguments(["a", "b"], 700), None);
+        assert_eq!(hash_arguments(&create_arguments(["b", "a"], 700), None), expected);
+        assert_ne!(hash_arguments(&create_arguments(["b", "a"], 701), None), expected);
+    }
+
+    #[test]
     fn fingerprint_of_release_0_2_matches_whichever_maps_its_client_sorted() {
         let create_arguments = |orders: [[&str; 2]; 3]| {
             Item::Array(orders.map(|keys| create_map(&keys.map(create_text), Item::clone)).into())
