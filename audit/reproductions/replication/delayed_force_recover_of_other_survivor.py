@@ -90,6 +90,9 @@ async def run_scenario() -> str:
         cluster.block_directions([(FIRST_SURVIVOR, SECOND_SURVIVOR), (SECOND_SURVIVOR, FIRST_SURVIVOR)])
         if (exit_code := await command) != (0 if FORCES_BOTH else 1):
             return f"missed trigger: the first command has {exit_code=}"
+        if FORCES_BOTH and "--either-history" not in sys.argv:
+            # A forced shard has no sessions, and a new one resolves the counter's name in the control group.
+            assert await force_shard(0, FIRST_SURVIVOR, 30) == 0
         cluster.is_delaying = True
         for node in LOST_NODES:
             await cluster.stop_node(node)
