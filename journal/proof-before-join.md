@@ -1,14 +1,22 @@
-# A proof runs before a join that holds its contract's result
+# A proof ran before a join that held its contract's result
 
 **Found by** a model that checked recorded histories, on real processes: once in `known/random_final_outcomes --seed 9107`, and then in 80 of 3,860
 trades with a backlog and no fault. Without the backlog, none of 12,945 showed it.
 
 **Symptom.** An escrow joined a contract's result with a call to itself. The contract's proof ran first, so an escrow that refunds on the proof refunds a paid trade.
-In 79 cases the other call was still pending. In one it had already run.
+In 79 cases the other call was still pending. In one it had already run, which first looked like a second bug: that proof had been queued before the call ran.
 
-**Cause.** Not confirmed. A proof probably follows only the notifications that are queued when it arrives, and a join is queued when its last member settles.
+**Cause.** A proof followed only the notifications that were queued when it arrived, and a join is queued when its last member settles.
 
-**Open.** No fix was attempted. A proof that waited for every incomplete join could wait for ever, because the other member may depend on that proof.
-The case in which both members had settled has no such obstacle.
+**Fix.** A result in an incomplete join counts as a pending watch for its decider's proof, by whatever route that proof arrives. It keeps the number of its subscription, so a result that
+arrives after the proof holds it too. A row lets a new leader find the join.
 
-**Test.** `known/proof_before_join --backlog --duration-s 20`, an expected failure.
+**Rejected, not built.** Waiting for the events in the escrow's own inbox would have passed the first test, and helped no join with another component's call.
+Making the join an ordinary pending watch would have delayed every other proof.
+
+**What remains is inherent.** The other member can be a promise that the proof's handler resolves. Then the join cannot run first, and a proof that waited for it would never run.
+The kernel cannot tell that program from one with a slow member, so the wait ends 10 s after the result.
+
+**Tests.** `known/proof_overtakes_incomplete_join`, and the kernel's `causal_order::incomplete_joins`. `--slow` is expected to fail. `known/proof_before_join --backlog` is the randomized workload.
+
+**Cost.** Such a proof is up to 10 s late. A relayed result may be any component's, so it holds all proofs of the joining component for that long.

@@ -102,7 +102,7 @@ impl Kernel {
                     return self.start_restore_hook(component, lane, &module, version);
                 }
                 match self.select_causal_lane(component, lane) {
-                    Err(number_end) => self.await_watches(component, selected_lane, number_end),
+                    Err(number) => self.await_watches(component, selected_lane, number),
                     Ok(lane) if self.hold_dependent_lane(component, selected_lane, lane) => {}
                     Ok(lane) => self.deliver_event(component, lane, &module, version),
                 }

@@ -3,7 +3,8 @@
 //! Such an event waits for the terminated component's messages, which can make further watches. It then waits
 //! for the watches that are [pending](crate::promises::pending_watches), and then for the notifications that are
 //! queued by then. It stays in its lane meanwhile, so whatever must follow it waits too. No delivery is needed to
-//! end a pending watch, so this cannot deadlock.
+//! end a pending watch, and the wait for an [incomplete join](crate::promises::incomplete_joins) times out, so
+//! this cannot deadlock.
 //!
 //! [`Lane::Notifications`] never waits for a watch, because the awaited results join it. A notification that has
 //! to wait joins a [held lane](super::held_results), and only its deciders' proofs and later messages follow it.
@@ -21,7 +22,7 @@ use super::held_results::{HeldResults, Source, iter_preceding_sources};
 use crate::{
     Kernel,
     identity::HolderId,
-    promises::watchers::Successor,
+    promises::{pending_watches::WatchNumber, watchers::Successor},
     storage::{
         rows::{Event, Lane},
         schema::{HeldResultKey, LaneKey},
@@ -57,8 +58,7 @@ pub enum Dependency {
 pub enum Prerequisite {
     /// The head of this lane.
     Lane(Lane, Dependency),
-    /// The pending watches before `number_end`.
-    Watches { number_end: u64 },
+    Watch(WatchNumber),
 }
 
 /// The sender of `lane`, if it can be the decider of a result.
@@ -81,7 +81,7 @@ impl Kernel {
         let proofs = event.list_proofs();
         if lane != Lane::Notifications && !proofs.is_empty() {
             if self.find_final_messages(component, &proofs).is_none() {
-                let watch_end = self.find_pending_watch_end(component);
+                let watch_end = self.find_pending_watch_end(component, &proofs);
                 self.set_watch_end(component, position, watch_end);
             }
         } else if find_sending_component(lane).is_some() {
@@ -156,43 +156,42 @@ impl Kernel {
         Some((lane, self.store.get(LaneKey(component, lane))?.events.start))
     }
 
-    /// If the head of `lane`, which has `proofs`, still waits for watches, returns the end of their numbers.
+    /// If the head of `lane`, which has `proofs`, still waits for watches, returns one of their numbers.
     fn review_watch_end(
         &mut self,
         component: HolderId,
         lane: Lane,
         proofs: &[ComponentId],
-    ) -> Option<u64> {
+    ) -> Option<WatchNumber> {
         let position = self.find_head_position(component, lane)?;
         let end = match self.proof_order.watch_ends.get(&(component, position)) {
-            Some(end) => {
-                Some((*end)?).filter(|end| self.pending_watches.has_watch(component, *end))
-            }
-            None => self.find_pending_watch_end(component),
+            Some(end) => Some((*end)?),
+            None => self.find_pending_watch_end(component, proofs),
         };
-        if end.is_none() {
+        let number = end.and_then(|end| self.pending_watches.find_number(component, proofs, end));
+        if number.is_none() {
             let successor = Successor::Proof { proofs, is_admin_request: lane == Lane::Admin };
             self.release_delayed_results(component, successor);
         }
-        self.set_watch_end(component, position, end);
-        end
+        self.set_watch_end(component, position, number.and(end));
+        number
     }
 
     /// Returns the lane to serve instead of `lane`, so that a termination proof never overtakes the
-    /// terminated component's messages and results, nor a timer any earlier event. The error is the end of the
-    /// numbers of the pending watches that have to precede both.
+    /// terminated component's messages and results, nor a timer any earlier event. The error is a
+    /// watch that has to precede both.
     pub(super) fn select_causal_lane(
         &mut self,
         component: HolderId,
         mut lane: Lane,
-    ) -> Result<Lane, u64> {
+    ) -> Result<Lane, WatchNumber> {
         // Each element of `path` waits for the next one, and the last for `lane`.
         let (mut path, mut ignored_edges) = (Vec::new(), IgnoredEdges::new());
         loop {
             let (preceding_lane, dependency) =
                 match self.find_prerequisite(component, lane, &ignored_edges) {
                     None => return Ok(lane),
-                    Some(Prerequisite::Watches { number_end }) => return Err(number_end),
+                    Some(Prerequisite::Watch(number)) => return Err(number),
                     Some(Prerequisite::Lane(lane, dependency)) => (lane, dependency),
                 };
             path.push((dependency, lane, preceding_lane));
@@ -240,9 +239,9 @@ impl Kernel {
             return None;
         }
         if !proofs.is_empty()
-            && let Some(number_end) = self.review_watch_end(component, lane, &proofs)
+            && let Some(number) = self.review_watch_end(component, lane, &proofs)
         {
-            return Some(Prerequisite::Watches { number_end });
+            return Some(Prerequisite::Watch(number));
         }
         let position = self.find_head_position(component, lane)?;
         if self.follows_notifications(component, position)

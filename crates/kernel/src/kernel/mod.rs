@@ -208,6 +208,7 @@ impl Kernel {
         self.load_lanes();
         self.load_channels();
         self.load_propagations();
+        self.load_incomplete_joins();
         self.load_confirmations();
         self.load_delayed_results();
         self.load_settlements();

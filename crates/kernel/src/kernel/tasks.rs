@@ -53,6 +53,7 @@ impl Kernel {
             TaskKind::Frames(source) => self.run_frame_step(source),
             TaskKind::Garbage => self.run_garbage_step(),
             TaskKind::HeldTimers => self.run_held_timer_step(task.owner),
+            TaskKind::JoinTimeouts => self.run_join_timeout_step(),
             TaskKind::Modules => self.run_module_step(),
             TaskKind::Polls => self.run_poll_step(),
             TaskKind::PropagationQueries => self.run_propagation_query_step(),

@@ -7,6 +7,7 @@
 pub mod confirmations;
 pub mod cycles;
 pub mod forwarding;
+pub mod incomplete_joins;
 pub mod origins;
 pub mod pending_outcomes;
 pub mod pending_watches;

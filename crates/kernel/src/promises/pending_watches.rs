@@ -11,7 +11,9 @@ use std::{
 
 use rustc_hash::FxHashMap;
 use vatwork_abi::LocalName;
+use vatwork_types::ComponentId;
 
+use super::incomplete_joins::IncompleteJoins;
 use crate::{
     Kernel,
     identity::{HolderId, PromiseId},
@@ -26,6 +28,9 @@ const MIN_REVIEW_DELAY: Duration = Duration::from_millis(5);
 const MAX_REVIEW_DELAY: Duration = Duration::from_secs(1);
 /// Stands for the components whose watches a scan has yet to find.
 const ANY_COMPONENT: HolderId = HolderId::KERNEL;
+
+/// The holder and the number of a pending watch, a scan or a [joined result](super::incomplete_joins).
+pub type WatchNumber = (HolderId, u64);
 
 #[derive(Default)]
 struct HeldProof {
@@ -43,6 +48,7 @@ pub struct PendingWatches {
     held_proofs: FxHashMap<(HolderId, LocalName), HeldProof>,
     /// The inbox lanes that are held until an element of `numbers` is removed.
     held_lanes: FxHashMap<(HolderId, u64), Vec<(HolderId, Lane)>>,
+    pub(super) joins: IncompleteJoins,
 }
 
 impl PendingWatches {
@@ -50,6 +56,14 @@ impl PendingWatches {
     pub fn allocate_numbers(&mut self, count: u64) -> u64 {
         self.next_number += count;
         self.next_number - count
+    }
+
+    /// Returns the number of `subscription` if it is pending, or else a new one.
+    pub(super) fn assign_number(&mut self, Subscription { promise, index }: Subscription) -> u64 {
+        match self.subscriptions.get(&(promise, index)) {
+            Some((_, number)) => *number,
+            None => self.allocate_numbers(1),
+        }
     }
 
     /// Holds every later proof until the scan that assigns the numbers from `first_number` on has ended.
@@ -65,15 +79,17 @@ impl PendingWatches {
         }
     }
 
-    /// Finds the last element of `numbers` before `number_end` that may stand for a watch of `component`.
-    fn find_number(&self, component: HolderId, number_end: u64) -> Option<(HolderId, u64)> {
-        [component, ANY_COMPONENT].into_iter().find_map(|holder| {
+    /// Finds a number before `number_end` that an event of `component` with `proofs` has to wait for.
+    pub fn find_number(
+        &self,
+        component: HolderId,
+        proofs: &[ComponentId],
+        number_end: u64,
+    ) -> Option<WatchNumber> {
+        let watch = [component, ANY_COMPONENT].into_iter().find_map(|holder| {
             self.numbers.range((holder, 0)..(holder, number_end)).next_back().copied()
-        })
-    }
-
-    pub fn has_watch(&self, component: HolderId, number_end: u64) -> bool {
-        self.find_number(component, number_end).is_some()
+        });
+        watch.or_else(|| Some((component, self.joins.find_number(component, proofs, number_end)?)))
     }
 
     /// If the proof for the watcher `name` has to wait, returns when to ask again.
@@ -81,11 +97,12 @@ impl PendingWatches {
         &mut self,
         component: HolderId,
         name: LocalName,
+        proofs: &[ComponentId],
         has_final_messages: bool,
     ) -> Option<Duration> {
         let mut proof = self.held_proofs.remove(&(component, name)).unwrap_or_default();
         let number_end = proof.number_end.unwrap_or(self.next_number);
-        self.find_number(component, number_end)?;
+        self.find_number(component, proofs, number_end)?;
         proof.number_end = (!has_final_messages).then_some(number_end);
         let delay = (proof.waited_duration / 2).clamp(MIN_REVIEW_DELAY, MAX_REVIEW_DELAY);
         proof.waited_duration += delay;
@@ -99,24 +116,30 @@ impl PendingWatches {
 }
 
 impl Kernel {
-    /// If `component` may have a pending watch, returns a number above those of all its pending watches.
-    pub(crate) fn find_pending_watch_end(&mut self, component: HolderId) -> Option<u64> {
+    /// If an event of `component` with `proofs` has to wait for a watch, returns a number above those of all watches.
+    pub(crate) fn find_pending_watch_end(
+        &mut self,
+        component: HolderId,
+        proofs: &[ComponentId],
+    ) -> Option<u64> {
         let number_end = self.pending_watches.next_number;
-        (self.pending_watches.has_watch(component, number_end)
+        (self.pending_watches.find_number(component, proofs, number_end).is_some()
             && self.store.get(UsageKey(component))?.live.watchers > 0)
             .then_some(number_end)
     }
 
-    /// Holds `lane` until one of the component's pending watches before `number_end` ends.
-    pub(crate) fn await_watches(&mut self, component: HolderId, lane: Lane, number_end: u64) {
-        let number = self.pending_watches.find_number(component, number_end);
-        let lanes = self.pending_watches.held_lanes.entry(number.expect("a watch is pending"));
-        lanes.or_default().push((component, lane));
+    /// Holds `lane` until the watch with `number` ends.
+    pub(crate) fn await_watches(&mut self, component: HolderId, lane: Lane, number: WatchNumber) {
+        self.pending_watches.held_lanes.entry(number).or_default().push((component, lane));
         self.scheduler.hold_lane(component, lane);
     }
 
-    fn remove_watch_number(&mut self, number: (HolderId, u64)) {
+    fn remove_watch_number(&mut self, number: WatchNumber) {
         self.pending_watches.numbers.remove(&number);
+        self.release_waiting_lanes(number);
+    }
+
+    pub(super) fn release_waiting_lanes(&mut self, number: WatchNumber) {
         for (component, lane) in self.pending_watches.held_lanes.remove(&number).unwrap_or_default()
         {
             self.scheduler.release_lane(component, lane);

@@ -377,7 +377,11 @@ impl Kernel {
             0 => row.first_subscriber.take(),
             _ => self.store.remove(SubscriberKey(promise, index)),
         };
-        self.end_pending_watch(Subscription { promise, index });
+        let subscription = Subscription { promise, index };
+        if let Some(Subscriber::Watcher(component, name)) = subscriber {
+            self.update_incomplete_join(component, name, subscription);
+        }
+        self.end_pending_watch(subscription);
         if subscriber.is_some() || index + 1 == end {
             return subscriber;
         }

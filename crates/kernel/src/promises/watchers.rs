@@ -108,6 +108,7 @@ impl Kernel {
     /// Does nothing if the watcher is already gone.
     pub(crate) fn remove_watcher(&mut self, component: HolderId, name: LocalName) {
         let Some(watcher) = self.store.remove(WatcherKey(component, name)) else { return };
+        self.remove_incomplete_join(component, name);
         self.store.remove(FailedWatcherKey(component, name));
         self.store.remove(TimerRetryKey(component, name));
         if self.store.get_live_incarnation(component).is_some() {
@@ -254,7 +255,7 @@ impl Kernel {
         // Nothing has to follow a proof that no component has sent, so it waits outside the inbox.
         if !is_from_component
             && let Some(delay) =
-                self.pending_watches.hold_proof(component, watcher, has_final_messages)
+                self.pending_watches.hold_proof(component, watcher, &proofs, has_final_messages)
         {
             return self.delay_notification(component, watcher, delay);
         }
@@ -266,7 +267,8 @@ impl Kernel {
         }
         let sources = list_sources(&origins, &proofs);
         let held_lane = compute_held_lane(&sources, &proofs);
-        let is_held = (is_from_component && self.find_pending_watch_end(component).is_some())
+        let is_held = (is_from_component
+            && self.find_pending_watch_end(component, &proofs).is_some())
             || has_final_messages
             || self.has_preceding_results(component, &proofs)
             || self.store.get_lane_length(component, held_lane) > 0;

@@ -39,6 +39,8 @@ pub enum TaskKind {
     Garbage,
     /// Due timers that may have to follow a settlement or a deferred segment.
     HeldTimers,
+    /// Ends the waits of proofs for joins that stay incomplete.
+    JoinTimeouts,
     Modules,
     /// Asks peers what they have sent, on behalf of due timers.
     Polls,

@@ -2,6 +2,7 @@
 
 mod barriers;
 mod held_results;
+mod incomplete_joins;
 mod long_outages;
 
 use super::*;

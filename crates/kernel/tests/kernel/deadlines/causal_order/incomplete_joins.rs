@@ -1,0 +1,85 @@
+//! A proof follows a join that has its component's result, unless the other member takes over 10 s.
+
+use super::*;
+
+const OTHER_PROOF: Label = 3;
+
+/// The escrow joins the promises of a contract and a bank, which are returned.
+fn create_join(contract_shard: u32) -> (Scenario, [Spawned; 2]) {
+    let mut scenario = Scenario::with_shards(3);
+    scenario.escrow = scenario.spawn_peer(2);
+    let deciders = [contract_shard, 3].map(|shard| scenario.spawn_peer(shard));
+    let promises = deciders.map(|decider| scenario.create_promise(decider.root));
+    scenario.call(scenario.escrow.root, "join", (promises.to_vec(), RESULT));
+    (scenario, deciders)
+}
+
+fn watch_monitor(scenario: &mut Scenario, component: Spawned, label: Label) {
+    let monitor = scenario.create_monitor(component);
+    scenario.call(scenario.escrow.root, "watch_each", vec![(monitor, label)]);
+}
+
+#[test]
+fn proof_follows_a_join_whose_other_member_settles_after_the_termination() {
+    for flags in 0..8 {
+        let [is_local, has_failover, is_relayed] = [1, 2, 4].map(|bit| flags & bit != 0);
+        let (mut scenario, [contract, bank]) = create_join(if is_local { 2 } else { 3 });
+        let notifier = scenario.spawn_peer(3);
+        if is_relayed {
+            let report = scenario.create_promise(notifier.root);
+            scenario.call(scenario.escrow.root, "watch_each", vec![(report, PROOF)]);
+        } else {
+            watch_monitor(&mut scenario, contract, PROOF);
+        }
+        scenario.resolve_and_terminate(contract);
+        if is_relayed {
+            let proof = scenario.wait_for_proof(contract);
+            scenario.call(notifier.root, "resolve", proof);
+        }
+        scenario.client.run_for(Duration::from_secs(1));
+        if has_failover {
+            scenario.client.restart_leader(2);
+        }
+        scenario.client.run_for(Duration::from_secs(5));
+        scenario.call(bank.root, "resolve", ());
+        scenario.client.run_for(Duration::from_secs(2));
+        assert_eq!(scenario.read_labels(), [RESULT, PROOF], "flags={flags}");
+        scenario.client.audit_state();
+    }
+}
+
+#[test]
+fn proof_follows_an_incomplete_join_whose_result_arrives_after_it() {
+    let mut scenario = Scenario::with_shards(4);
+    let [escrow, contract, caller, bank] = [2, 3, 4, 2].map(|shard| scenario.spawn_peer(shard));
+    scenario.escrow = escrow;
+    let result = scenario.call_with_retry(caller.root, contract.root);
+    scenario.client.run_until_idle();
+    scenario.resolve_and_terminate(contract);
+    scenario.wait_for_proof(contract);
+    let price = scenario.create_promise(bank.root);
+    scenario.client.broken_links.insert((2, 4));
+    scenario.call(escrow.root, "join", (vec![result, price], RESULT));
+    watch_monitor(&mut scenario, contract, PROOF);
+    scenario.client.run_for(Duration::from_secs(1));
+    scenario.client.broken_links.clear();
+    scenario.client.run_for(Duration::from_secs(5));
+    scenario.call(bank.root, "resolve", ());
+    scenario.client.run_for(Duration::from_secs(2));
+    assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
+}
+
+#[test]
+fn incomplete_join_holds_only_its_deciders_proof_and_only_until_the_timeout() {
+    let (mut scenario, [contract, bank]) = create_join(3);
+    let other = scenario.spawn_peer(3);
+    watch_monitor(&mut scenario, contract, PROOF);
+    watch_monitor(&mut scenario, other, OTHER_PROOF);
+    scenario.resolve_and_terminate(contract);
+    scenario.client.run_for(Duration::from_secs(1));
+    scenario.call(other.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+    scenario.client.run_for(Duration::from_secs(11));
+    scenario.call(bank.root, "resolve", ());
+    assert_eq!(scenario.read_labels(), [OTHER_PROOF, PROOF, RESULT]);
+    scenario.client.audit_state();
+}
