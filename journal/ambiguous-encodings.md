@@ -32,4 +32,5 @@ Such a module ignores `limt` inside an argument. The decoder is compiled into th
 - Under 0.1, a caller could send a later version's optional field to a callee that had not been upgraded. Refusing it would turn saved one-way messages into dead letters.
 
 Either would break programs that are correct for 0.1. A second model checked this, and found it a choice, not an impossibility: refusing only a client's call, before it is saved,
-would create no dead letter, but would still refuse an alias. Rebuilding the unchanged source fixes it. `known/misspelt_nested_field` remains an expected failure.
+would create no dead letter, but would still refuse an alias. A duplicate of the field would reveal an alias, because
+only a known field is an error then, but that test would run the method for every other field. It was not built. Rebuilding the unchanged source fixes it. `known/misspelt_nested_field` remains an expected failure.

@@ -6,6 +6,7 @@
 
 **Cause.** The remainder of a [regression](one-default-blocks-migrate.md). `has_same_code` compares named types by their Rust type, and each instance of `Box` or of a generic type is another one.
 
-**Open.** No fix was attempted. `Box` has no code of its own, so its content could be compared instead.
+**Fix.** Two different types count as the same code if neither has a step or a default of its own, and their parts are the same code. Inside a set's element or a map's key they must
+be one type, because `Ord` is the author's too. A generic type with its own step or default function still counts as separate code for each instance, which it can be.
 
-**Test.** `state/boxed_step_blocks_migrate`, also with `--generic`. Both are expected failures.
+**Test.** `state/boxed_step_blocks_migrate`, also with `--generic`.

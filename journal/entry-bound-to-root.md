@@ -7,7 +7,7 @@
 **Cause.** The [earlier fix](root-replaces-object.md) covered only the object's own record. No object is borrowed while an entry migrates, so the SDK fell back to the root. The kernel does not know which object holds a collection.
 
 **Fix.** For an entry or an object of another kind, the kernel tells the module whether the root's kind has several objects. If so, the SDK fails a migration that used the fallback.
-For a module of an earlier SDK, the kernel fails it if it has an effect or stores the root.
+For a module of an earlier SDK, the kernel [fails it](migration-reads-root.md) if it needs a step or an author's default.
 
 **Cost.** The root's own entries fail too, and must be migrated by reading.
 

@@ -13,7 +13,10 @@ Refusing such modules at build time was rejected: it is the only way to split a 
 
 The SDK also told stored types apart by `type_name`, which is equal for two versions of one crate. The second type then escaped every check. It now uses `TypeId`.
 
-**Open.** A module of the 0.1 SDK shows nothing of a second type, so `migrate` still stores the wrong values unless it is rebuilt first. No fix was attempted.
-The kernel could only refuse `migrate` for the entries of every such module.
+**Modules of the 0.1 SDK** show nothing of a second type, and the kernel cannot make one run it. But a second type needs a second handle in the manifest's type names,
+or a handle inside an entry schema that has several. The kernel fails the migration of such an entry if it needs a step or holds a struct. It counts in the text, because inference skips what it does not understand.
 
-**Tests.** `state/migrate_runs_other_step`, also with `--sdk-0.2`, and `stored_types_with_equal_paths_are_distinct`. Its `--sdk-0.1` is an expected failure.
+**Cost.** Two collections of one type look the same, so such a module must be rebuilt before `migrate`. The test had required `migrate` to succeed for equal steps of 0.1, which cannot be told from
+differing ones. It now follows the refusal's advice, and requires success after the rebuild.
+
+**Tests.** `state/migrate_runs_other_step`, also with `--sdk-0.1` and `--sdk-0.2`, and `stored_types_with_equal_paths_are_distinct`.

@@ -4,8 +4,11 @@
 
 **Symptom.** In a module of the 0.2 SDK, an order's default read the currency of `get_ref()`. `migrate` stored the root's currency in a subaccount's order. A read stores the subaccount's.
 
-**Cause.** That SDK [binds `get_ref()` to the root](entry-bound-to-root.md) while an entry migrates. `may_use_root` checks effects and stored slots, but not reads of the root's record.
+**Cause.** That SDK [binds `get_ref()` to the root](entry-bound-to-root.md) while an entry migrates. The kernel checked effects and stored slots, but not reads of the root's record.
 
-**Open.** No fix was attempted. The kernel could also fail such a migration if it reads the root.
+**Fix.** Checking reads too would have been the third patch of that check, and would still miss a step that only compares `get_ref()` with the root. The kernel now fails the migration
+if the record needs any of the author's code: a step, or the default function or `Default` of an absent field (`layouts/author_code.rs`). That replaces the check of effects and slots.
 
-**Test.** `state/migrate_reads_root_for_entry --sdk-0.2`, an expected failure. It passes with the current SDK.
+**Cost.** While the root's kind has several objects, such a module must be rebuilt before `migrate` runs even a harmless step. Added `Option`s, numbers and collections still migrate with the 0.2 SDK.
+
+**Test.** `state/migrate_reads_root_for_entry --sdk-0.2`. `state/migrate_runs_other_step --sdk-0.2` follows the advice through the rebuild's own refusal.

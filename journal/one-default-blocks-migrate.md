@@ -8,6 +8,6 @@
 
 **Fix.** The SDK skips a type that decodes through the same `#[data]` types as the first. The types of promises' values do not count.
 
-**Limit.** Two instances of a generic `#[data]` type or of `Box`, as in `Box<Vec<Leg>>` and `Box<VecDeque<Leg>>`, still count as separate code. Their entries migrate by reading.
+`Box` and generic types [followed](boxed-default-blocks-migrate.md).
 
 **Test.** `state/one_step_blocks_migrate`.

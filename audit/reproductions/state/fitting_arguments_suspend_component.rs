@@ -4,6 +4,17 @@ use std::collections::BTreeSet;
 use vatwork_sdk::prelude::*;
 
 #[data]
+pub struct Order {
+    #[serde(default = "compute_checksum")]
+    checksum: u64,
+}
+
+/// Uses tens of thousands of units of fuel, which is far less than loading the state does.
+fn compute_checksum() -> u64 {
+    (0..4000).map(std::hint::black_box).sum()
+}
+
+#[data]
 pub struct Escrow {
     terms: Vec<BTreeSet<u64>>,
 }
@@ -16,6 +27,8 @@ impl Escrow {
     }
 
     pub fn submit_sets(&self, _sets: Vec<BTreeSet<u64>>) {}
+
+    pub fn submit_orders(&self, _orders: Vec<Order>) {}
 }
 
 component!(Escrow; on_trap = suspend);

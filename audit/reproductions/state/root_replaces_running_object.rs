@@ -41,7 +41,7 @@ impl Account {
 
     pub fn schedule_subaccount_fee(&self) {
         let handler = self.subaccount.unwrap().read(|_| Self::handlers().charge_fee(5));
-        set_timer(Duration::from_secs(4), handler.unwrap());
+        set_timer(Duration::from_secs(20), handler.unwrap());
     }
 
     #[cfg(feature = "v1")]

@@ -253,6 +253,17 @@ impl Layouts {
         self.add_type(Type::Scalar(format!("default {} {field_index} {hex}", container.0)));
     }
 
+    /// Whether the author's code may compute the default of `field`, which is part of `self`.
+    pub fn has_own_default(&self, field: &Field) -> bool {
+        match field.default {
+            FieldDefault::TypeDefault => matches!(
+                self.get_type(field.value),
+                Type::Named(_) | Type::Tuple(_) | Type::Array { .. }
+            ),
+            default => default == FieldDefault::Custom,
+        }
+    }
+
     pub fn has_default_values(&self) -> bool {
         self.types
             .iter()

@@ -7,7 +7,7 @@ use vatwork_types::engine::ExecutionLimits;
 use wasmtime::{Global, Memory, Result, Store, TypedFunc, Val, error::Context, format_err};
 
 use crate::{
-    imports::GuestContext,
+    imports::{ArgumentUsage, GuestContext},
     instrument::write_barrier::{CARD_TABLE_NAME, drain_dirty_ranges},
     linking::LinkedModule,
     memory_image::MemoryImage,
@@ -101,6 +101,7 @@ impl GuestInstance {
         let context = self.store.data_mut();
         context.input = input;
         context.memory_limit_bytes = limits.memory_bytes;
+        (context.has_exceeded_memory, context.argument_usage) = (false, None);
         self.store.fuel_async_yield_interval(Some(limits.slice_fuel))?;
         self.store.set_fuel(limits.total_fuel)?;
         match entry_point {
@@ -114,21 +115,43 @@ impl GuestInstance {
             EntryPoint::Deliver => {
                 if let Err(trap) = self.deliver.call_async(&mut self.store, input_length).await {
                     let used_fuel = limits.total_fuel - self.store.get_fuel()?;
-                    return self.attribute_trap(trap).await.map(|()| used_fuel);
+                    return self.attribute_trap(trap, limits).await.map(|()| used_fuel);
                 }
             }
         }
         Ok(limits.total_fuel - self.store.get_fuel()?)
     }
 
-    /// Returns `trap`, unless it occurred while the guest decoded arguments: then their rejection is the output.
-    async fn attribute_trap(&mut self, trap: wasmtime::Error) -> Result<()> {
+    /// Whether `trap` is the exhaustion of the fuel or the memory, of which decoding the arguments took
+    /// more than it left.
+    fn is_exhausted_by_arguments(&self, trap: &wasmtime::Error, limits: ExecutionLimits) -> bool {
+        let context = self.store.data();
+        let Some(ArgumentUsage { remaining_fuel, memory_bytes }) = context.argument_usage else {
+            return false;
+        };
+        if context.has_exceeded_memory {
+            let added_bytes = memory_bytes - self.initial_memory.memory_bytes;
+            return added_bytes > limits.memory_bytes.saturating_sub(memory_bytes);
+        }
+        trap.downcast_ref() == Some(&wasmtime::Trap::OutOfFuel)
+            && remaining_fuel < limits.total_fuel / 2
+    }
+
+    /// Returns `trap`, unless the arguments caused it: then their rejection is the output.
+    async fn attribute_trap(
+        &mut self,
+        trap: wasmtime::Error,
+        limits: ExecutionLimits,
+    ) -> Result<()> {
         let Some(export) = &self.is_decoding_arguments else { return Err(trap) };
         self.store.set_fuel(TRAP_QUERY_FUEL)?;
-        if !matches!(export.call_async(&mut self.store, ()).await, Ok(1)) {
+        let message = if self.is_exhausted_by_arguments(&trap, limits) {
+            format!("the call exceeded a limit, over half of which its arguments used: {trap:#}")
+        } else if matches!(export.call_async(&mut self.store, ()).await, Ok(1)) {
+            format!("decoding the arguments exceeded a limit: {trap:#}")
+        } else {
             return Err(trap);
-        }
-        let message = format!("decoding the arguments exceeded a limit: {trap:#}");
+        };
         let output = postcard::to_stdvec(&Completion::InvalidArguments { message })?;
         self.store.data_mut().output = Some(output);
         Ok(())

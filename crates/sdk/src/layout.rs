@@ -295,17 +295,36 @@ impl LayoutCollector {
         has_value || are_parts_equal
     }
 
-    /// Whether both types decode through the same `#[data]` types, and so the same steps and defaults.
+    /// Whether both types decode through the same steps, defaults and implementations of `Ord`.
     pub(crate) fn has_same_code(&self, first: TypeIndex, other: TypeIndex) -> bool {
-        let [(first_shell, first_parts), (other_shell, other_parts)] =
-            [first, other].map(|index| self.layouts.get_type(index).split_parts());
-        match first_shell {
-            Type::Named(_) => first == other,
-            _ if first_shell != other_shell => false,
-            Type::Promise(_) | Type::Resolver(_) | Type::Collection(_) => true,
-            _ => (first_parts.into_iter().zip(other_parts))
-                .all(|(first, other)| self.has_same_code(first, other)),
+        // The flag says whether the types are part of a set's element or of a map's key.
+        let (mut pending, mut visited) = (vec![(first, other, false)], Vec::new());
+        while let Some(pair @ (first, other, is_ordered)) = pending.pop() {
+            if first == other || visited.contains(&pair) {
+                continue;
+            }
+            visited.push(pair);
+            let [(first_shell, first_parts), (other_shell, other_parts)] =
+                [first, other].map(|index| self.layouts.get_type(index).split_parts());
+            let has_own_code = match self.layouts.get_type(first) {
+                Type::Named(named) => is_ordered || named.previous.is_some(),
+                Type::Struct(definition) => {
+                    definition.fields.iter().any(|field| self.layouts.has_own_default(field))
+                }
+                _ => false,
+            };
+            if has_own_code || first_shell != other_shell {
+                return false;
+            }
+            if matches!(first_shell, Type::Promise(_) | Type::Resolver(_) | Type::Collection(_)) {
+                continue;
+            }
+            let has_key = matches!(first_shell, Type::Set(_) | Type::Map { .. });
+            for (index, (first, other)) in first_parts.into_iter().zip(other_parts).enumerate() {
+                pending.push((first, other, is_ordered || (has_key && index == 0)));
+            }
         }
+        true
     }
 
     /// Copies the type `index`, without the values of the promises and resolvers in `omitted`.

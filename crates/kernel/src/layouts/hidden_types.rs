@@ -13,6 +13,7 @@ use vatwork_abi::{
 
 use super::{
     Budget, TooComplex,
+    author_code::RETRY_HANDLER,
     description::{ModuleDescription, ReaderKind},
     paths::collect_stored_types,
     records::{RecordCheck, compare_records, describe_record_difference},
@@ -24,10 +25,6 @@ type Result<T> = std::result::Result<T, TooComplex>;
 
 const CONFIRMATION_HINT: &str = "upgrade to the unchanged types with --allow-removed-methods, which \
     confirms that they are unchanged";
-
-/// Every module of the Rust SDK has this handler, which takes any outcome. Only such a module can be
-/// rebuilt with layouts.
-const RETRY_HANDLER: &str = "vatwork.retry_on_upgrade";
 
 /// The SDK's own type, which no author can change.
 const SPAWN_RESULT: &str = "Spawned";

@@ -14,10 +14,14 @@
 //! | `hidden_promises` | The check of stored promises whose types a module does not declare. |
 //! | [`hidden_types`], `stored_keys` | The checks of the types that a module without layouts hides. |
 //! | [`undeclared`] | The checks of a new module that declares no layouts. |
+//! | [`author_code`] | Whether decoding a record runs an author's step or default. |
+//! | [`clock_defaults`] | The defaults that a module of an earlier SDK would compute again in each read. |
 //! | [`sample`] | The stored records that a check has read. |
 //! | [`values`] | The parts of a decoded record. |
 //! | [`unknown_fields`] | Keeps the fields that the running module neither knows nor carries. |
 
+pub mod author_code;
+pub mod clock_defaults;
 pub mod comparison;
 mod defaults;
 pub mod description;

@@ -196,6 +196,7 @@ pub fn create_first_stamps(
         get_sample: &|| &sample,
         allows_broken_callers: false,
         can_migrate: true,
+        has_freed_root_kind: false,
         budget,
     };
     check.check_live_records().map(|(layouts, ..)| layouts.stamps)
@@ -216,6 +217,8 @@ pub struct RecordCheck<'a> {
     pub allows_broken_callers: bool,
     /// False if the component is suspended, or a migration has failed under `running`.
     pub can_migrate: bool,
+    /// Whether another object of the root's kind has been freed or revoked.
+    pub has_freed_root_kind: bool,
     pub budget: &'a Budget,
 }
 

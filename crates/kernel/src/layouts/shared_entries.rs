@@ -5,8 +5,8 @@
 use std::{collections::BTreeSet, mem::discriminant};
 
 use vatwork_abi::{
-    Manifest,
-    layout::{Field, FieldDefault, Layouts, Type, TypeIndex},
+    Manifest, SchemaOwner,
+    layout::{Layouts, Type, TypeIndex},
 };
 
 use super::{Budget, TooComplex};
@@ -48,6 +48,32 @@ pub fn list_other_entry_types(
     Ok(others)
 }
 
+/// Whether a module without layouts may have several types for the entry schema `name`: its type names
+/// have several handles of that schema, or one inside an entry schema that may have several types.
+pub fn has_several_handles(
+    manifest: &Manifest,
+    name: &str,
+    budget: &Budget,
+) -> Result<bool, TooComplex> {
+    let mut name = name.to_owned();
+    for _ in &manifest.entry_schemas {
+        let (suffixes, mut holders) =
+            ([format!(", {name}>"), format!("Queue<{name}>")], Vec::new());
+        for (owner, schema) in manifest.iter_schemas() {
+            for text in schema.fields.iter().map(|field| &field.type_name) {
+                budget.add_text(text)?;
+                let handles = suffixes.iter().flat_map(|suffix| text.matches(suffix));
+                holders.extend(handles.take(2).map(|_| owner.clone()));
+            }
+        }
+        match &holders[..] {
+            [SchemaOwner::Entry(holder)] => name = holder.clone(),
+            _ => return Ok(holders.len() > 1),
+        }
+    }
+    Ok(true)
+}
+
 /// Whether the types can share an entry schema, and have separate migration steps or defaults.
 fn differs_only_in_code(
     layouts: &Layouts,
@@ -55,13 +81,6 @@ fn differs_only_in_code(
     other: TypeIndex,
     budget: &Budget,
 ) -> Result<bool, TooComplex> {
-    let has_own_default = |field: &Field| match field.default {
-        FieldDefault::TypeDefault => matches!(
-            layouts.get_type(field.value),
-            Type::Named(_) | Type::Tuple(_) | Type::Array { .. }
-        ),
-        default => default == FieldDefault::Custom,
-    };
     // The schema's name includes those of the outermost named types only.
     let (mut pending, mut visited) = (vec![(first, other, true)], BTreeSet::new());
     let mut has_code = false;
@@ -80,7 +99,7 @@ fn differs_only_in_code(
             _ if !visited.insert((first, other)) => continue,
             [Type::Named(named), _] => has_code |= named.previous.is_some(),
             [Type::Struct(definition), _] => {
-                has_code |= definition.fields.iter().any(has_own_default)
+                has_code |= definition.fields.iter().any(|field| layouts.has_own_default(field))
             }
             _ => {}
         }

@@ -246,7 +246,7 @@ fn find_cause<T>(
 }
 
 /// A value of the scalar `name` that no narrower type holds.
-fn create_scalar(name: &str) -> Option<Item> {
+pub(super) fn create_scalar(name: &str) -> Option<Item> {
     Some(match name {
         "bool" => Item::Bool(true),
         "char" => Item::Text("a".into()),
@@ -263,7 +263,7 @@ fn create_scalar(name: &str) -> Option<Item> {
     })
 }
 
-fn create_variant(tagging: &Tagging, name: &str, payload: Option<Item>) -> Item {
+pub(super) fn create_variant(tagging: &Tagging, name: &str, payload: Option<Item>) -> Item {
     let create_text = |text: &str| Item::Text(text.into());
     let (tag, other_entries) = match (tagging, payload) {
         (Tagging::External, None) => return create_text(name),

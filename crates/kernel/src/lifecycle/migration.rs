@@ -18,7 +18,11 @@ use crate::{
         routing::{create_failure, create_plain_value},
     },
     identity::{HolderId, Identity, Resolver},
-    layouts::{Budget, shared_entries::list_other_entry_types},
+    layouts::{
+        Budget,
+        author_code::{is_of_earlier_sdk, may_run_author_code},
+        shared_entries::{has_several_handles, list_other_entry_types},
+    },
     names::{DURABLE, is_root},
     storage::{
         Key, KeyRange, Store, encode_into,
@@ -29,6 +33,7 @@ use crate::{
 };
 
 const PAGE_ROW_COUNT: usize = 16;
+const DECODING_COST_NS_PER_BYTE: u64 = 12;
 
 type FoundRecord = (RecordLocation, SchemaIndex, Record);
 
@@ -87,7 +92,7 @@ fn search_page<K: Key>(
         (!is_current).then(|| {
             range.start = key.to_bytes();
             let record = version.restore_schema_version(Some(schema), store.inline_record(record));
-            (MigrationTarget { location, schema, current_version, forbids_root: false }, record)
+            (MigrationTarget { location, schema, current_version }, record)
         })
     })
 }
@@ -141,23 +146,11 @@ impl Kernel {
         &mut self,
         module: &Rc<dyn GuestModule>,
         transaction: Transaction,
-        mut target: MigrationTarget,
+        target: MigrationTarget,
         record: Record,
     ) {
         let (component, manifest) = (transaction.get_holder(), module.get_manifest());
         let owner = transaction.get_version().schemas[target.schema.0].clone();
-        let is_current_sdk = manifest.layouts.as_ref().and_then(Layouts::find_receivers).is_some();
-        if let SchemaOwner::Entry(name) = &owner
-            && !is_current_sdk
-            && self.is_entry_type_ambiguous(manifest, name)
-        {
-            let message = format!(
-                "collections may store several types named {name}, and a module of the 0.2 SDK \
-                 migrates every entry as the first: rebuild it with the current SDK, or let it \
-                 get and insert each of their entries"
-            );
-            return self.finish_migration_step(component, Err(Reason::Trapped { message }.into()));
-        }
         let root_kind = SchemaOwner::Kind(manifest.root_kind.clone());
         let migrating_object = match target.location {
             RecordLocation::Object(name) => Some(name),
@@ -169,11 +162,19 @@ impl Kernel {
             RecordLocation::Watcher(_) => false,
             _ => self.count_schema_records(component, transaction.get_version(), &root_kind) > 1,
         };
+        if is_of_earlier_sdk(manifest)
+            && let Some(cause) = self.find_ambiguity(manifest, &owner, &record, is_root_ambiguous)
+        {
+            let message = format!(
+                "a record of {owner} may need a step or a default, and {cause}: rebuild the module \
+                 from unchanged source with the current SDK, upgrade to it, with \
+                 --allow-removed-methods if that is refused, and run `vatwork migrate` again"
+            );
+            return self.finish_migration_step(component, Err(Reason::Trapped { message }.into()));
+        }
         let mut input = transaction.encode_delivery(&abi::Event::Migration { owner, record });
-        if is_current_sdk {
+        if manifest.layouts.as_ref().and_then(Layouts::find_receivers).is_some() {
             encode_into(&(migrating_object, is_root_ambiguous), &mut input);
-        } else {
-            target.forbids_root = is_root_ambiguous;
         }
         let purpose = Purpose::Migration(Box::new(target));
         self.start_execution(module, transaction, input, Lane::Migrations, purpose);
@@ -190,11 +191,45 @@ impl Kernel {
         own.map(|(_, count)| *count).sum()
     }
 
-    fn is_entry_type_ambiguous(&mut self, manifest: &Manifest, name: &str) -> bool {
-        let (Some(layouts), budget) = (&manifest.layouts, Budget::default()) else { return false };
-        let others = list_other_entry_types(manifest, layouts, name, &budget);
+    /// Why a module of an earlier SDK may convert `record` otherwise than a read does. The kernel cannot
+    /// see what the author's code uses, so any step or default counts.
+    fn find_ambiguity(
+        &mut self,
+        manifest: &Manifest,
+        owner: &SchemaOwner,
+        record: &Record,
+        is_root_ambiguous: bool,
+    ) -> Option<String> {
+        let budget = Budget::default();
+        let describe_shared_name = |name| {
+            format!(
+                "collections may store several types named {name}, which a module of an earlier \
+                 SDK all migrates as the first"
+            )
+        };
+        let mut may_run_code = || {
+            self.store.add_cost(record.value.body.len() as u64 * DECODING_COST_NS_PER_BYTE);
+            may_run_author_code(manifest, owner, record)
+        };
+        let cause = match (owner, &manifest.layouts) {
+            (SchemaOwner::Entry(name), Some(layouts))
+                if list_other_entry_types(manifest, layouts, name, &budget) != Ok(Vec::new()) =>
+            {
+                Some(describe_shared_name(name))
+            }
+            (SchemaOwner::Entry(name), None)
+                if has_several_handles(manifest, name, &budget) != Ok(false) && may_run_code() =>
+            {
+                Some(describe_shared_name(name))
+            }
+            _ => (is_root_ambiguous && may_run_code()).then(|| {
+                "a module of an earlier SDK binds get_ref() and handlers() to the root, whose kind \
+                 has other objects"
+                    .to_owned()
+            }),
+        };
         self.store.add_cost(budget.get_step_count() as u64 * STEP_COST_NS);
-        others != Ok(Vec::new())
+        cause
     }
 
     pub(crate) fn finish_migration_step(

@@ -19,7 +19,7 @@ use crate::{
     promises::propagation::UNKNOWN_DECIDER,
     storage::{
         rows::{Status, Sweep, SweepPhase},
-        schema::{DeciderKey, StampsKey, SweepKey},
+        schema::{DeciderKey, FreedRootKindKey, StampsKey, SweepKey},
     },
 };
 
@@ -48,6 +48,7 @@ impl Kernel {
             self.adjust_module_use(module, -1);
         }
         self.store.delete(StampsKey(component));
+        self.store.remove(FreedRootKindKey(component));
         self.prune_modules(component);
         self.remove_restore_hook(component);
         self.activity.remove_component(component);

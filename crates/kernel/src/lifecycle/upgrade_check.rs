@@ -25,6 +25,7 @@ use crate::{
     identity::HolderId,
     layouts::{
         Budget, MAX_STEP_COUNT, TooComplex,
+        clock_defaults::find_clock_default,
         description::{ModuleDescription, ModuleLayouts},
         hidden_types::{UpgradeFacts, list_hidden_type_problems},
         records::{Modules, RecordCheck, RecordLayouts, create_first_stamps, infer_stamps},
@@ -34,7 +35,7 @@ use crate::{
     storage::{
         Store, encode,
         rows::{LiveCounts, Referent, SchemaIndex, Status},
-        schema::{EntryKey, HistoryKey, LayoutsKey, ManifestKey, StampsKey},
+        schema::{EntryKey, FreedRootKindKey, HistoryKey, LayoutsKey, ManifestKey, StampsKey},
     },
     transaction::{Version, check_limit},
 };
@@ -217,6 +218,7 @@ impl Kernel {
         let root_kind = SchemaIndex(root_kind.expect("the root kind has a schema"));
         let can_migrate = matches!(self.store.get_component(component).status, Status::Running)
             && !self.failed_migrations.contains(&component);
+        let has_freed_root_kind = self.store.get(FreedRootKindKey(component)).is_some();
         let sample = LazyCell::new(|| read_record_sample(&mut self.store, component, root_kind));
         let check = RecordCheck {
             running: &modules[&running],
@@ -228,27 +230,37 @@ impl Kernel {
             get_sample: &|| &sample,
             allows_broken_callers: options.allow_removed_methods,
             can_migrate,
+            has_freed_root_kind,
             budget,
         };
         let (mut verdict, RecordLayouts { stamps, extended }) = check_upgrade(&check)?;
+        let clock_budget = Budget::default();
         if verdict.problems.is_empty() {
             let cpu_deadline = read_cpu_time() + MAX_GUEST_CPU_TIME;
-            let charge_slice = || match read_cpu_time() <= cpu_deadline {
-                true => budget.add_steps(SLICE_STEP_COUNT),
-                false => Err(TooComplex),
-            };
-            let run_step = |owner: &SchemaOwner, record| {
+            let run_migration = |owner: &SchemaOwner, record, unix_time_us, budget: &Budget| {
+                let charge_slice = || match read_cpu_time() <= cpu_deadline {
+                    true => budget.add_steps(SLICE_STEP_COUNT),
+                    false => Err(TooComplex),
+                };
                 let event = Event::Migration { owner: owner.clone(), record };
                 let root = get_root_name(component);
-                let delivery = Delivery { incarnation: 1, unix_time_us: 0, root, event };
+                let delivery = Delivery { incarnation: 1, unix_time_us, root, event };
                 run_without_syscalls(guest, &delivery, limits, &charge_slice)
             };
+            let run_step = |owner: &SchemaOwner, record| run_migration(owner, record, 0, budget);
             verdict.problems = list_undeclared_problems(&check, has_run, &run_step)?;
             let has_changes = !verdict.changes.is_empty();
             let facts = UpgradeFacts { has_run, has_changes, has_watchers: watchers > 0 };
             verdict.problems.extend(list_hidden_type_problems(&check, facts)?);
+            // Types that are too complex for this search alone do not refuse the module.
+            let run_step = |owner: &SchemaOwner, record, unix_time_us| {
+                run_migration(owner, record, unix_time_us, &clock_budget)
+            };
+            let clock_default = find_clock_default(&check, &run_step, &clock_budget);
+            verdict.problems.extend(clock_default.unwrap_or_default());
             truncate_sentences(&mut verdict.problems, MAX_SENTENCE_COUNT);
         }
+        self.store.add_cost(clock_budget.get_step_count() as u64 * STEP_COST_NS);
         (candidate.verdict, candidate.extended_layouts) = (verdict, extended);
         candidate.version.stamps = Some(Rc::new(stamps));
         Ok(())

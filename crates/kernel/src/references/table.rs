@@ -7,8 +7,10 @@ use crate::{
     identity::{HolderId, Identity},
     names::{has_ended, is_root},
     storage::{
-        rows::{Entry, Garbage, RecordRole, Referent, adjust_count},
-        schema::{EntryKey, ImportNameKey, RepeatedImportKey, SharedImportKey, UsageKey},
+        rows::{Entry, Garbage, RecordRole, Referent, SchemaIndex, adjust_count},
+        schema::{
+            EntryKey, FreedRootKindKey, ImportNameKey, RepeatedImportKey, SharedImportKey, UsageKey,
+        },
     },
 };
 
@@ -81,6 +83,12 @@ impl Kernel {
         self.adjust_names(holder, &new_slots[shared_count..], 1);
         self.adjust_names(holder, &old_slots[shared_count..], -1);
 
+        if matches!((role, old, new), (RecordRole::DurableObject(SchemaIndex(0)), Some(_), None))
+            && self.store.get(FreedRootKindKey(holder)).is_none()
+            && self.store.get_live_incarnation(holder).is_some()
+        {
+            self.store.insert(FreedRootKindKey(holder), ());
+        }
         let get_counted_fields =
             |record: &Record| (record.schema_version, role.get_record_bytes(record));
         if old.map(get_counted_fields) != new.map(get_counted_fields) {

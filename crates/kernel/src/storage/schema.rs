@@ -250,6 +250,9 @@ define_tables! {
     32 Lazy stamps: StampsKey(component: HolderId) => Rc<Stamps>;
     /// The layouts of each module in `manifests`, except those that last started in format version 1.
     33 Lazy layouts: LayoutsKey(module: ModuleHash) => Rc<ModuleLayouts>;
+    /// The components that have freed or revoked an object of their first kind, which in the Rust SDK is
+    /// the root's. A handler that such an object built may still be pending.
+    190 Lazy freed_root_kinds: FreedRootKindKey(component: HolderId) => ();
 
     /// Absent for a session of format version 1 until the client of its token is known.
     36 Lazy session_details: SessionDetailsKey(session: HolderId) => SessionDetails;

@@ -6,7 +6,7 @@ use vatwork_abi::{
 };
 
 use super::{
-    Changes, Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name,
+    Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name,
     preservation::ElementAccess,
 };
 use crate::{
@@ -30,9 +30,6 @@ pub struct MigrationTarget {
     pub location: RecordLocation,
     pub schema: SchemaIndex,
     pub current_version: u32,
-    /// Whether the module takes the root for the running object, which in a read may be another of
-    /// that kind.
-    pub forbids_root: bool,
 }
 
 pub enum RecordLocation {
@@ -199,14 +196,6 @@ impl Scope<'_> {
         value: Value,
     ) -> Result<(), Trap> {
         let mut record = Record { schema_version: target.current_version, value };
-        if target.forbids_root && self.may_use_root(&record) {
-            return Err(
-                "a module of an earlier SDK binds get_ref() and handlers() to the root, whose \
-                kind has other objects, and this record holds the root, or its step sends or \
-                watches: rebuild the module with the current SDK, or let it rewrite each record"
-                    .to_owned(),
-            );
-        }
         let changes = &self.transaction.changes;
         match &target.location {
             RecordLocation::Object(name) if changes.objects.contains_key(name) => Ok(()),
@@ -228,18 +217,6 @@ impl Scope<'_> {
                 Ok(())
             }
         }
-    }
-
-    /// Whether the migration that yields `record` may have used the root's name. A slot that held the
-    /// root before proves nothing, because the migration may have dropped it and added another.
-    fn may_use_root(&self, record: &Record) -> bool {
-        let Changes { objects, elements, effects, .. } = &*self.transaction.changes;
-        let objects = objects.values().map(|object| &object.value.record);
-        let staged = objects.chain(elements.values().flat_map(|elements| elements.values()));
-        let mut slots = staged.flatten().chain([record]).flat_map(|record| &record.value.slots);
-        let root = get_root_name(self.holder);
-        slots.any(|slot| *slot == root)
-            || effects.iter().any(|effect| !matches!(effect, Effect::Log(..)))
     }
 
     fn export_abort(&mut self, failure: Failure) -> Result<Rejection<Identity>, Trap> {

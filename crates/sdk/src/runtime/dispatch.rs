@@ -93,6 +93,7 @@ pub fn run_method<T: Object, R: MethodResult>(
     access: Access,
     method: impl FnOnce(&mut T) -> R,
 ) -> DeliveryResult<Value> {
+    host::mark_decoded_arguments();
     Ok(access_record(object, record, access, method).into_value()?)
 }
 

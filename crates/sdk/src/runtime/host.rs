@@ -77,6 +77,12 @@ pub(super) fn read_delivery(length: usize) -> (Delivery, Option<MigrationScope>)
     super::input::decode_extended_input(&imports::copy_input(length))
 }
 
+/// Lets the engine measure the fuel and the memory that decoding a method's arguments has used.
+pub(super) fn mark_decoded_arguments() {
+    // Every earlier input has been read.
+    imports::copy_input(0);
+}
+
 pub(super) fn write_output(output: &impl Serialize) {
     let bytes = encode_envelope(output);
     imports::write_output(bytes.as_ptr(), bytes.len());

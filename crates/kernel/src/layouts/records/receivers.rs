@@ -44,7 +44,7 @@ impl RecordCheck<'_> {
         let root_kind = SchemaOwner::Kind(self.new.manifest.root_kind.clone());
         if self.find_root_handler(owner).is_none()
             || self.running.hash == self.new.hash
-            || self.count_live_records(&root_kind) <= 1
+            || (self.count_live_records(&root_kind) <= 1 && !self.has_freed_root_kind)
         {
             return Ok(None);
         }
@@ -53,13 +53,13 @@ impl RecordCheck<'_> {
         Ok(match (written?, running?, new?) {
             (Some(true), _, _) | (_, Some(true), _) | (_, _, Some(false)) => None,
             (_, Some(false), Some(true)) => Some(
-                "`self` is added, but the contexts name no object, and the root is not the only one \
-                 of its kind: keep the handler as it is, and add one with another name",
+                "`self` is added, but the contexts name no object, and the root's kind has or had \
+                 other objects: keep the handler as it is, and add one with another name",
             ),
             _ if self.allows_broken_callers => None,
             _ => Some(
-                "a module of an earlier SDK does not declare whether it takes `self`, and the root is \
-                 not the only object of its kind: confirm that `self` is not added with \
+                "a module of an earlier SDK does not declare whether it takes `self`, and the root's \
+                 kind has or had other objects: confirm that `self` is not added with \
                  --allow-removed-methods",
             ),
         }

@@ -76,7 +76,7 @@ impl RecordCheck<'_> {
         )
     }
 
-    pub(super) fn count_live_records(&self, owner: &SchemaOwner) -> u64 {
+    pub fn count_live_records(&self, owner: &SchemaOwner) -> u64 {
         let counts = self.counts.iter().filter(|((schema, _), _)| self.schemas[schema.0] == *owner);
         counts.map(|(_, count)| count).sum()
     }

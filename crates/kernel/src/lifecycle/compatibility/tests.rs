@@ -90,6 +90,7 @@ impl Component {
             get_sample: &|| &self.sample,
             allows_broken_callers: self.allows_broken_callers,
             can_migrate: self.can_migrate,
+            has_freed_root_kind: false,
             budget: &Budget::default(),
         })
         .unwrap();
