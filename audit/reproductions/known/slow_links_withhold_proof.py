@@ -9,7 +9,7 @@ import time
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
 
 READERS = {"reader2": 2, "reader3": 3, "reader4": 4}
-PROOF_TIMEOUT_S = 120
+PROOF_TIMEOUT_S = 30
 DELAY_S = next((int(flag[11:]) for flag in sys.argv if flag.startswith("--delay-ms=")), 200) / 1000
 
 
