@@ -16,7 +16,10 @@ use vatwork_client::Error;
 use vatwork_control::ArchivedTokens;
 use vatwork_types::{
     ShardId,
-    backup::{ArchiveId, BackupRequest, BackupResponse, RestoreStep, decode_chunk},
+    backup::{
+        ArchiveId, BackupRequest, BackupResponse, RestoreStep, decode_chunk,
+        format_shard_key_prefix,
+    },
     format::FormatVersion,
     request::RequestError,
 };
@@ -64,7 +67,7 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
         generation: choose_generation(&header.generations),
         version: FormatVersion::CURRENT,
     };
-    let generation = match cluster.send_request(ShardId::CONTROL, begin).await {
+    let generation = match cluster.send_request(ShardId::CONTROL, begin.clone()).await {
         Ok(Some(BackupResponse::Generation(generation))) => generation,
         Ok(response) => return Err(Error::from_unexpected_response(response).into()),
         Err(cause) if is_conflict(&cause) => {
@@ -75,7 +78,15 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
     };
     // The original cluster may have created a shard after the backup, so a shard that the archive
     // lacks needs the new generation too.
-    let shards = create_shards(&restore, &header.shards).await?;
+    let shards = create_shards(&restore, generation, &header.shards).await?;
+    // If another run has finished the restore meanwhile, `shards` can have one that is in use.
+    match cluster.send_request(ShardId::CONTROL, begin).await {
+        Err(cause) if is_conflict(&cause) => {
+            let summary = RestoreSummary { generation, archive };
+            return Err(ClusterInUse { summary, cause }.into());
+        }
+        result => result?,
+    };
     restore.broadcast_step(&shards, RestoreStep::Begin { generation }).await?;
     restore
         .load_chunks(BatchReader::new(&mut reader, header.shards.len(), tokens.get_clients()))
@@ -115,6 +126,7 @@ fn choose_generation(earlier_generations: &BTreeSet<u32>) -> u32 {
 /// Adds each run of consecutive IDs of `required_shards` that the cluster lacks. Returns all shards.
 async fn create_shards(
     restore: &Restore<'_>,
+    generation: u32,
     required_shards: &BTreeSet<ShardId>,
 ) -> Result<BTreeSet<ShardId>> {
     let cluster = restore.cluster;
@@ -125,7 +137,7 @@ async fn create_shards(
         let step = RestoreStep::SkipShardIds { last_shard: ShardId(ids[0] - 1) };
         restore.run_step(ShardId::CONTROL, step).await?;
         let additions = ids.iter().map(|_| async {
-            let key = format!("restore-{}", vatwork_client::generate_key());
+            let key = format_shard_key_prefix(generation) + &vatwork_client::generate_key();
             cluster
                 .apply_timeout(ShardId::CONTROL, cluster.operator.create_shard(&key, false))
                 .await

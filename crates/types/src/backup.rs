@@ -19,6 +19,11 @@ pub const CAPTURE_ACTION: &str = "capture the stored data";
 pub const UNFINISHED_RESTORE_MESSAGE: &str =
     "a restore is unfinished; if `vatwork restore` was interrupted, run it again";
 
+/// During the restore with `generation`, the control group adds a shard only for a key with this prefix.
+pub fn format_shard_key_prefix(generation: u32) -> String {
+    format!("restore-{generation}-")
+}
+
 /// One attempt to capture a consistent state of several groups. Random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CutId(pub u64);

@@ -57,6 +57,7 @@ impl Controller {
         key: &str,
         is_dedicated: bool,
     ) -> Result<ShardId, RequestError> {
+        self.check_shard_addition(key)?;
         if self.map.shards.len() > MAX_SHARD_COUNT as usize {
             let message = format!("the cluster has the maximum shard_count={MAX_SHARD_COUNT}");
             return Err(RequestError::Conflict { message });

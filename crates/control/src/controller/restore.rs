@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use vatwork_types::{
     Now, ShardId,
-    backup::{ArchiveId, BackupResponse, RestoreProgress, RestoreStep, Row, decode_chunk},
+    backup::{
+        ArchiveId, BackupResponse, RestoreProgress, RestoreStep, Row, decode_chunk,
+        format_shard_key_prefix,
+    },
     module_chunks::CHUNK_BYTES,
     request::{Principal, ReplyAddress, RequestError, Response},
 };
@@ -89,6 +92,16 @@ impl Controller {
     /// `None` unless a restore is unfinished.
     pub fn describe_restore(&self) -> Option<String> {
         Table::Restore.get_row::<RestoreProgress>(&self.state, &[])?.describe_wait()
+    }
+
+    /// An unfinished restore clears every shard when it is repeated, so only it may add one.
+    pub(super) fn check_shard_addition(&self, key: &str) -> Result<(), RequestError> {
+        match self.describe_restore() {
+            Some(message) if !key.starts_with(&format_shard_key_prefix(self.map.generation)) => {
+                Err(RequestError::Conflict { message })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// A cluster without modules has never had a component.

@@ -10,7 +10,7 @@ use vatwork_types::{
         codec::decode_value,
         services::{Placement, Spawned},
     },
-    backup::{BackupRequest, BackupResponse, CutId, CutStep, RestoreStep},
+    backup::{BackupRequest, BackupResponse, CutId, CutStep, RestoreStep, format_shard_key_prefix},
     control::{ControlRequest, ControlResponse},
     format::FormatVersion,
     request::{RequestBody, RequestError, Response},
@@ -142,7 +142,7 @@ fn a_shard_that_a_restore_adds_keeps_its_id_while_a_founder_is_down() {
     let begin = create_begin_request(1, FormatVersion::CURRENT);
     cluster.execute_request(NodeId(1), OPERATOR, RequestBody::Backup(ShardId::CONTROL, begin));
     cluster.crash_node(NodeId(3));
-    let request = ControlRequest::AddShard { key: "restore".into(), is_dedicated: false };
+    let request = ControlRequest::AddShard { key: format_shard_key_prefix(1), is_dedicated: false };
     let request_id = cluster.submit_request(NodeId(1), OPERATOR, RequestBody::Control(request));
     cluster.wait_until(|cluster| cluster.get_map().down_nodes.contains(&NodeId(3)));
     cluster.start_node(NodeId(3));
@@ -158,7 +158,7 @@ fn a_shard_that_a_restore_adds_forms_without_a_destroyed_founder() {
     let begin = create_begin_request(1, FormatVersion::CURRENT);
     cluster.execute_request(NodeId(1), OPERATOR, RequestBody::Backup(ShardId::CONTROL, begin));
     cluster.crash_node(NodeId(3));
-    let request = ControlRequest::AddShard { key: "restore".into(), is_dedicated: false };
+    let request = ControlRequest::AddShard { key: format_shard_key_prefix(1), is_dedicated: false };
     let request_id = cluster.submit_request(NodeId(1), OPERATOR, RequestBody::Control(request));
     assert_eq!(cluster.wait_for_response(request_id).0, ControlResponse::Shard(ShardId(4)).into());
 }

@@ -7,7 +7,7 @@ use rand::Rng;
 use vatwork_kernel::expire_sessions;
 use vatwork_types::{
     SessionId, ShardId,
-    backup::{ArchiveId, BackupRequest, BackupResponse, RestoreStep},
+    backup::{ArchiveId, BackupRequest, BackupResponse, RestoreStep, format_shard_key_prefix},
     control::{ControlRequest, ControlResponse},
     format::FormatVersion,
     request::{RequestError, Response},
@@ -80,7 +80,7 @@ async fn restore_shards(context: &TaskContext, archive: &Archive) -> Result<(), 
     let Response::Backup(BackupResponse::Generation(generation)) = response else {
         panic!("Begin got response={response:?}");
     };
-    let shards = create_shards(context, archive).await?;
+    let shards = create_shards(context, archive, generation).await?;
     let missing_shard = archive.cut.write_set_counts.keys().find(|shard| !shards.contains(shard));
     assert_eq!(missing_shard, None, "the restore cannot create a shard of its archive");
     for actual in
@@ -96,12 +96,14 @@ async fn restore_shards(context: &TaskContext, archive: &Archive) -> Result<(), 
 async fn create_shards(
     context: &TaskContext,
     archive: &Archive,
+    generation: u32,
 ) -> Result<BTreeSet<ShardId>, TransientError> {
     let mut shards = read_outline(context).await?.0.shards;
     while let Some(next_shard) = archive.chunks.keys().find(|&shard| Some(shard) > shards.last()) {
         let step = RestoreStep::SkipShardIds { last_shard: ShardId(next_shard.0 - 1) };
         send_step(context, ShardId::CONTROL, create_request(step)).await?;
-        let key = format!("restore-{}", context.access_workload(Workload::allocate_id).await);
+        let id = context.access_workload(Workload::allocate_id).await;
+        let key = format!("{}{id}", format_shard_key_prefix(generation));
         let response =
             context.send_control(ControlRequest::AddShard { key, is_dedicated: false }).await;
         let Response::Control(response) = response else { panic!("AddShard got {response:?}") };
