@@ -58,6 +58,12 @@ impl Worker {
                 if !matches!(step, CutStep::Prepare | CutStep::Resume) {
                     return self.release_response(shard, reply_to, result);
                 }
+                if step == CutStep::Prepare
+                    && result.is_ok()
+                    && let Machine::Kernel(kernel) = leader.get_machine_mut()
+                {
+                    kernel.checkpoint_clock(now);
+                }
                 let response = result.unwrap_or_else(Response::Refused);
                 return leader.get_machine_mut().send_response(reply_to, response);
             }

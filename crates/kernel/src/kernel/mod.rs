@@ -314,7 +314,7 @@ impl Kernel {
         self.outputs.push(Some(Output::Response { reply_to, response }));
     }
 
-    fn set_time(&mut self, now: Now) {
+    pub(crate) fn set_time(&mut self, now: Now) {
         self.now = now;
         self.clock.record_reading(now.monotonic);
         if let Some((component, start_time)) = self.unmeasured_pause.take() {
@@ -342,7 +342,7 @@ impl Kernel {
     }
 
     /// A shard loses its epoch if a late comparison finds a conflict.
-    fn has_epoch(&self) -> bool {
+    pub(crate) fn has_epoch(&self) -> bool {
         self.names.get_epoch() != 0 && self.forced_recovery.is_none()
     }
 

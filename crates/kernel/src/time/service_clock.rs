@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use vatwork_types::MonotonicTime;
+use vatwork_types::{MonotonicTime, Now};
 
 use crate::Kernel;
 
@@ -132,6 +132,15 @@ impl Kernel {
             .min(stored_us.saturating_sub(initial_us))
             .clamp(MIN_CHECKPOINT_INTERVAL_US, MAX_CHECKPOINT_INTERVAL_US);
         Some(self.clock.to_monotonic(stored_us + interval_us))
+    }
+
+    /// Stores the service time with the next batch if a timer is pending, so that a cut which is
+    /// captured after that batch has the timer's remaining delay.
+    pub fn checkpoint_clock(&mut self, now: Now) {
+        self.set_time(now);
+        if self.has_epoch() && self.get_checkpoint_deadline().is_some() {
+            self.store_service_time();
+        }
     }
 
     pub(crate) fn run_clock_checkpoint(&mut self) {
