@@ -2,8 +2,9 @@
 //! database. The result depends only on the archive, so an interrupted restore can continue.
 
 use std::{
-    fs::File,
+    fs::{File, Permissions},
     io::{Read, Seek},
+    os::unix::fs::PermissionsExt,
     path::Path,
 };
 
@@ -12,7 +13,7 @@ use vatwork_control::CONTROL_FORMAT;
 use vatwork_kernel::SHARD_FORMAT;
 use vatwork_storage::{
     StateStore,
-    rocks::{OpenMode, RocksState, StateOptions},
+    rocks::{OpenMode, RocksState, StateOptions, remove_on_failure},
 };
 use vatwork_types::{
     ShardId,
@@ -41,7 +42,9 @@ pub fn open_current_archive(path: &Path) -> Result<File> {
 }
 
 fn convert_archive(mut reader: ArchiveReader<impl Read>, header: Header) -> Result<File> {
-    let directory = tempfile::tempdir()?;
+    let directory =
+        tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir()?;
+    remove_on_failure(directory.path());
     let store = RocksState::open(directory.path(), OpenMode::Create, DATABASE_OPTIONS)?;
     let mut groups = header.shards.clone();
     groups.insert(ShardId::CONTROL);

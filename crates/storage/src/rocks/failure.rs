@@ -3,8 +3,14 @@
 //! After a failed write or sync, the page cache no longer says what is on disk, so the operation
 //! is never retried. The process exits before the write can be acknowledged.
 
-use std::{fmt::Display, fs, path::Path, sync::OnceLock};
+use std::{
+    fmt::Display,
+    fs,
+    path::{Path, PathBuf},
+    sync::OnceLock,
+};
 
+use parking_lot::Mutex;
 use rocksdb::{DB, ErrorKind};
 
 /// `EX_IOERR` of sysexits(3).
@@ -15,6 +21,12 @@ pub const STORAGE_FAILURE_EXIT_CODE: i32 = 74;
 const DAMAGE_MARKER_FILE: &str = "DAMAGED";
 
 static DAMAGE_HANDLER: OnceLock<fn()> = OnceLock::new();
+static TEMPORARY_DIRECTORIES: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+
+/// Makes a failure of the store in `directory` delete it, because that exit runs no destructor.
+pub fn remove_on_failure(directory: &Path) {
+    TEMPORARY_DIRECTORIES.lock().push(directory.to_owned());
+}
 
 /// Sets the function that runs between recording damage and exiting, on the thread that found the
 /// damage. It can replace the process. Only the first call has an effect.
@@ -62,6 +74,11 @@ pub(crate) fn exit_on_failure(directory: &Path, error: impl Display) -> ! {
     // A command that uses a temporary store has no logger.
     if !tracing::dispatcher::has_been_set() {
         eprintln!("error: storage failure in directory={directory:?}: {error}");
+    }
+    // The lock keeps another failing thread from exiting during the removal.
+    let temporary_directories = TEMPORARY_DIRECTORIES.lock();
+    if temporary_directories.iter().any(|path| path == directory) {
+        _ = fs::remove_dir_all(directory);
     }
     exit_immediately(STORAGE_FAILURE_EXIT_CODE)
 }

@@ -10,7 +10,9 @@ mod tombstones;
 mod view;
 
 pub use database::{OpenError, OpenMode};
-pub use failure::{STORAGE_FAILURE_EXIT_CODE, exit_immediately, set_damage_handler};
+pub use failure::{
+    STORAGE_FAILURE_EXIT_CODE, exit_immediately, remove_on_failure, set_damage_handler,
+};
 pub use space::measure_disk_space;
 pub use state::{RocksState, StateOptions};
 pub use view::StateView;
