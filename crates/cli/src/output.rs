@@ -62,10 +62,15 @@ impl Text {
         self.0.push('\n');
     }
 
+    /// Uses one write, so that a reader which exits after the first line causes no error, unless the
+    /// text exceeds the pipe's capacity.
     fn print(self) -> Result<()> {
-        let mut writer = TabWriter::new(io::stdout().lock());
+        let (mut aligned_text, mut stdout) = (Vec::new(), io::stdout().lock());
+        let mut writer = TabWriter::new(&mut aligned_text);
         writer.write_all(self.0.as_bytes())?;
-        Ok(writer.flush()?)
+        writer.flush()?;
+        stdout.write_all(&aligned_text)?;
+        Ok(stdout.flush()?)
     }
 }
 

@@ -1,6 +1,6 @@
 //! `vatwork dead-letters`
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Serialize;
 use serde_json::json;
 use vatwork_api::json::JsonBody;
@@ -75,27 +75,35 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// Redelivers or discards all letters. They are listed first, because one that fails again becomes
-/// a new letter. The timeout applies to each request.
+/// a new letter. A refusal stops no other letter. The timeout applies to each request.
 fn process_all_letters(target: &ComponentOptions, is_redelivery: bool) -> Result<()> {
     let ComponentOptions { name, output, connection } = target;
     connection.run_without_timeout(async |operator| {
         let component = connection.apply_timeout(resolve_component(operator, name)).await?;
         let sequences = list_sequences(connection, operator, component).await?;
+        let (mut refused_count, mut first_refusal) = (0, None);
         for batch in sequences.chunks(BATCH_LENGTH) {
             let request = async {
                 match is_redelivery {
-                    true => operator.redeliver_dead_letters(component, batch).await,
-                    false => operator.discard_dead_letters(component, batch).await,
+                    true => operator.try_redeliver_dead_letters(component, batch).await,
+                    false => operator.try_discard_dead_letters(component, batch).await,
                 }
             };
-            connection.apply_timeout(request).await?;
+            let refusals = connection.apply_timeout(request).await?;
+            refused_count += refusals.len();
+            first_refusal = first_refusal.or(refusals.into_iter().next());
         }
+        let count = sequences.len() - refused_count;
         let (action, key) = match is_redelivery {
             true => ("Redelivered", "redelivered_count"),
             false => ("Discarded", "discarded_count"),
         };
-        let report = json!({"component": component, key: sequences.len()});
-        output.print_summary(&report, format_args!("{action} {} dead letters", sequences.len()))
+        let report = json!({"component": component, key: count});
+        output.print_summary(&report, format_args!("{action} {count} dead letters"))?;
+        let Some((sequence, error)) = first_refusal else { return Ok(()) };
+        Err(error).context(format!(
+            "refused_count={refused_count} dead letters were refused; the first has sequence={sequence}"
+        ))
     })
 }
 

@@ -119,12 +119,15 @@ fn switch_module(
     let connection = &target.connection;
     connection.run_without_timeout(async |operator| {
         let outcome = perform_switch(operator, &target.name, source, arguments, options);
-        let (component, incarnation) = match connection.apply_timeout(outcome).await? {
+        let (print_result, component, incarnation) = match connection.apply_timeout(outcome).await?
+        {
             SwitchOutcome::Performed(report) => {
-                target
-                    .output
-                    .print_report(&report, |text| describe_report(text, &target.name, &report))?;
-                (report.component, report.upgrade.incarnation)
+                let describe = |text: &mut Text| describe_report(text, &target.name, &report);
+                (
+                    target.output.print_report(&report, describe),
+                    report.component,
+                    report.upgrade.incarnation,
+                )
             }
             SwitchOutcome::Repeated(
                 report @ RepetitionReport { component, module, incarnation, .. },
@@ -134,18 +137,18 @@ fn switch_module(
                      {incarnation}: module {module:.12}",
                     target.name
                 );
-                target.output.print_summary(&report, summary)?;
-                (component, incarnation)
+                (target.output.print_summary(&report, summary), component, incarnation)
             }
         };
         let clear_key = operator.clear_upgrade_key(component, incarnation);
-        if !dry_run && connection.apply_timeout(clear_key).await.is_err() {
+        if !dry_run && (print_result.is_err() || connection.apply_timeout(clear_key).await.is_err())
+        {
             eprintln!(
                 "warning: the upgrade is complete, but the next run of this command may count as \
                  its repetition; pass --expected-incarnation {incarnation} to upgrade again"
             );
         }
-        Ok(())
+        print_result
     })
 }
 

@@ -241,3 +241,37 @@ async fn rollback_includes_an_earlier_releases_batch_and_own_upgrades_beyond_the
     assert_contains(&cluster.run("rollout rollback 1 --allow-removed-methods"), "3 of 3");
     assert_eq!(count_incarnations(&cluster), [(2, 1), (3, 3)]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_leaves_out_a_programs_upgrade_with_an_expected_incarnation() {
+    let cluster = TestCluster::start(1);
+    for name in ["first", "second"] {
+        cluster.run(&format!("deploy {name} counter_v1.wasm --label tier=a"));
+    }
+    cluster.assert_failure("rollout start counter_v2.wasm --label tier=a --soak 1s", "halted");
+    let component = get_target(&cluster, 1).parse().unwrap();
+    let module = cluster.run("upload counter_v2.wasm").parse().ok();
+    let options = UpgradeOptions { expected_incarnation: Some(1), ..Default::default() };
+    let operator = Operator::new(&cluster.connect().await);
+    operator.upgrade(component, module, &NoArguments {}, options).await.unwrap();
+    assert_contains(&cluster.run("rollout rollback 1 --allow-removed-methods"), "1 of 1");
+    assert_eq!(count_incarnations(&cluster), [(2, 1), (3, 1)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unrecorded_upgrade_of_a_terminated_target_is_not_skipped() {
+    let cluster = TestCluster::start(1);
+    for name in ["first", "second"] {
+        cluster.run(&format!("deploy {name} counter_v1.wasm --label tier=a"));
+    }
+    cluster.assert_failure("rollout start counter_v2.wasm --label tier=a --soak 1s", "halted");
+    let rollout: Rollout = serde_json::from_value(get_first_rollout(&cluster)).unwrap();
+    let component = get_target(&cluster, 1).parse().unwrap();
+    let module = cluster.run("upload counter_v2.wasm").parse().ok();
+    let operator = Operator::new(&cluster.connect().await);
+    let (options, key) = (UpgradeOptions::default(), Some(rollout.get_upgrade_key()));
+    operator.upgrade_with_key(component, module, &NoArguments {}, options, key).await.unwrap();
+    cluster.run(&format!("terminate {component}"));
+    cluster.run("rollout resume 1 --force");
+    assert_eq!(get_first_rollout(&cluster)["progress"]["upgraded_count"], 2);
+}

@@ -153,7 +153,9 @@ impl Operator {
         arguments: &impl StartArguments,
         options: UpgradeOptions,
     ) -> Result<UpgradeReport> {
-        self.upgrade_with_key(component, module, arguments, options, None).await
+        // Without a key, this request would equal that of a rollout of release 0.2.
+        let key = options.expected_incarnation.map(|_| crate::generate_key());
+        self.upgrade_with_key(component, module, arguments, options, key).await
     }
 
     /// Like [`Self::upgrade`]. The upgrade's record in the component's history has `key`.
@@ -216,6 +218,16 @@ impl Operator {
         component: ComponentId,
         sequences: &[u64],
     ) -> Result<()> {
+        let refusals = self.try_redeliver_dead_letters(component, sequences).await?;
+        refusals.into_iter().next().map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    /// Like [`Self::redeliver_dead_letters`], but returns each refused sequence with its error.
+    pub async fn try_redeliver_dead_letters(
+        &self,
+        component: ComponentId,
+        sequences: &[u64],
+    ) -> Result<Vec<(u64, Error)>> {
         self.call_for_dead_letters(component, services::REDELIVER_DEAD_LETTER, sequences).await
     }
 
@@ -224,6 +236,16 @@ impl Operator {
         component: ComponentId,
         sequences: &[u64],
     ) -> Result<()> {
+        let refusals = self.try_discard_dead_letters(component, sequences).await?;
+        refusals.into_iter().next().map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    /// Like [`Self::discard_dead_letters`], but returns each refused sequence with its error.
+    pub async fn try_discard_dead_letters(
+        &self,
+        component: ComponentId,
+        sequences: &[u64],
+    ) -> Result<Vec<(u64, Error)>> {
         self.call_for_dead_letters(component, services::DISCARD_DEAD_LETTER, sequences).await
     }
 
@@ -232,14 +254,22 @@ impl Operator {
         component: ComponentId,
         method: &str,
         sequences: &[u64],
-    ) -> Result<()> {
+    ) -> Result<Vec<(u64, Error)>> {
         let admin = self.pool.get_admin(component).await?;
         let submit_call = |&sequence| admin.call::<()>(method, &DeadLetterArguments { sequence });
         let calls: Vec<_> = sequences.iter().map(submit_call).collect();
-        for call in calls {
-            call.await.map_err(|error| decode_service_error(&admin, error))?;
+        let mut refusals = Vec::new();
+        for (&sequence, call) in sequences.iter().zip(calls) {
+            match call.await.map_err(|error| decode_service_error(&admin, error)) {
+                Err(error @ (Error::Service(_) | Error::Rejected(_)))
+                    if !error.is_outcome_unknown() =>
+                {
+                    refusals.push((sequence, error))
+                }
+                result => result?,
+            }
         }
-        Ok(())
+        Ok(refusals)
     }
 
     async fn call_admin<R: DeserializeOwned>(

@@ -51,7 +51,7 @@ impl Kernel {
         self.store.remove(FreedRootKindKey(component));
         self.prune_modules(component);
         self.remove_restore_hook(component);
-        self.activity.remove_component(component);
+        self.activity.record_termination(component);
         self.failed_migrations.remove(&component);
         self.mark_trapped_watcher(component);
         self.sweep_holder(component);

@@ -1,6 +1,9 @@
 //! The requests of a rollout. `--timeout` applies to each, not to the whole command.
 
-use std::{collections::HashMap, ops::Range};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::Range,
+};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,6 +12,7 @@ use vatwork_types::{
     ComponentId, RolloutId,
     control::{ControlRequest, ControlResponse},
     inspect::{ComponentStatus, ComponentSummary, UpgradeRecord},
+    request::RequestError,
     rollout::{
         MAX_BATCH_SIZE, MAX_ROLLOUT_TEXT_BYTES, Rollout, RolloutPlan, RolloutRequest,
         RolloutResponse, Target, TargetOutcome, TargetStatus, Transition,
@@ -147,17 +151,44 @@ impl Cluster<'_> {
 
     /// Returns the record of the upgrade that `target` describes, whoever requested it.
     pub async fn find_upgrade_record(self, target: Target) -> Result<Option<UpgradeRecord>> {
-        let details = self.operator.get_component(target.component);
-        let details = self.connection.apply_timeout(details).await?;
+        let details = async {
+            match self.operator.get_component(target.component).await {
+                // The component was lost with its shard.
+                Err(Error::Refused(RequestError::NotFound { .. })) => Ok(None),
+                result => result.map(Some),
+            }
+        };
+        let Some(details) = self.connection.apply_timeout(details).await? else { return Ok(None) };
         let record = details.find_start(target.previous_incarnation + 1);
         Ok(record.filter(|record| record.module == target.module).cloned())
     }
 
     /// Ends the upgrades that other commands may have in flight. `rollout` must have ended.
     pub async fn cancel_upgrades(self, rollout: &Rollout, targets: &[TargetStatus]) -> Result<()> {
-        let targets = (0..)
-            .zip(targets)
-            .filter(|(index, status)| rollout.is_target_in_doubt(*index, status.outcome.as_ref()));
+        let (targets_in_doubt, mut other_targets): (Vec<_>, Vec<_>) =
+            (0..).zip(targets).partition(|(index, status)| {
+                rollout.is_target_in_doubt(*index, status.outcome.as_ref())
+            });
+        self.cancel_target_upgrades(rollout, targets_in_doubt).await?;
+        // A backup can have queued upgrades that are newer than its record of the progress.
+        if self.connection.apply_timeout(self.operator.get_cluster_map()).await?.generation == 0 {
+            return Ok(());
+        }
+        let summaries = self.list_components().await?.into_iter();
+        let busy_components: HashSet<_> = summaries
+            .filter_map(|summary| (summary.queued_event_count > 0).then_some(summary.component))
+            .collect();
+        other_targets.retain(|(_, TargetStatus { target, outcome })| {
+            outcome.is_none() && busy_components.contains(&target.component)
+        });
+        self.cancel_target_upgrades(rollout, other_targets).await
+    }
+
+    async fn cancel_target_upgrades(
+        self,
+        rollout: &Rollout,
+        targets: Vec<(u32, &TargetStatus)>,
+    ) -> Result<()> {
         let cancellations = stream::iter(targets).map(|(_, status)| {
             let component = status.target.component;
             self.connection.apply_timeout(async move {

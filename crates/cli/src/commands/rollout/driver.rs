@@ -92,8 +92,16 @@ impl<'a> Driver<'a> {
         self.progress_bar.set_message("upgrading");
         let (first_index, size) = (self.rollout.get_next_index(), self.rollout.get_batch_size());
         let is_check_due = size == 0 || Instant::now() >= self.next_trap_check;
-        if is_check_due && let (Some(halt), _) = self.check_traps().await? {
-            return self.apply_transition(halt).await;
+        if is_check_due {
+            if let (Some(halt), _) = self.check_traps().await? {
+                return self.apply_transition(halt).await;
+            }
+            // The check waits for every shard, and the rollout can be aborted or halted meanwhile.
+            let rollout = self.cluster.get_rollout(self.rollout.id).await?;
+            if rollout.revision != self.rollout.revision {
+                self.rollout = rollout;
+                return Ok(());
+            }
         }
         if size == 0 {
             return self.apply_transition(Transition::Complete).await;
@@ -114,7 +122,9 @@ impl<'a> Driver<'a> {
         };
         let cause = truncate_text(error.to_string());
         Ok(match error {
-            ServiceError::IncarnationMismatch { .. } | ServiceError::Cancelled
+            ServiceError::IncarnationMismatch { .. }
+            | ServiceError::AlreadyTerminated
+            | ServiceError::Cancelled
                 if self.was_upgraded(target).await? =>
             {
                 TargetOutcome::Upgraded
