@@ -3,5 +3,6 @@
 - **Found by:** a model acting as a tester, on real processes.
 - **How it showed:** The abort reported 0 upgrades, and none was in flight for 3 s more. When an unrelated shard returned, 16 components were upgraded.
 - **Cause:** `Driver::run_batch` in `crates/cli/src/commands/rollout/driver.rs` does not read the rollout's state again after `check_traps`, which waits for every shard for up to `--timeout`.
-- **Fix:** None yet.
-- **Tests:** `operator/batch_starts_after_abort`, expected to fail.
+- **Fix:** The command reads the rollout again after each trap check, and starts the batch only if the state is unchanged.
+- **Tests:** `operator/batch_starts_after_abort`.
+- **Cost:** One request to the control group for each check.

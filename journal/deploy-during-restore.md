@@ -4,6 +4,6 @@
 - **How it showed:** `deploy --dedicated` succeeded during an interrupted restore. Every repetition of the restore then failed, because the new shard was in use.
 - **Cause:** Only the shards that the restore had reached refused work.
 - **Fix:** The control group refuses modules while a restore is unfinished, and `deploy` uploads its module before it spawns.
-- **Limit:** A spawn that names an already restored module by its hash, in a shard that was added during the interruption, is not refused. The repetition then fails as before. A model reproduced that on real processes, and `known/spawn_blocks_unfinished_restore` is expected to fail.
-- **Tests:** `operator/deploy_blocks_unfinished_restore`.
+- **First fix incomplete:** A spawn that named a restored module by its hash, in a shard that was added during the interruption, still blocked the restore, as another model showed. [Adding a shard is now refused](repeated-restore-clears-shard.md) too.
+- **Tests:** `operator/deploy_blocks_unfinished_restore`, `known/spawn_blocks_unfinished_restore`.
 - **Cost:** None.

@@ -3,5 +3,6 @@
 - **Found by:** a model acting as a tester, on real processes.
 - **How it showed:** The canary handled a call in the soak and exited in it. The rollout halted with `no canary had a delivery to the new version during the soak`.
 - **Cause:** `terminate_component` deletes the component's activity counters, so `CanaryActivity::record_sample` in `crates/cli/src/commands/rollout/canaries.rs` never sees that delivery.
-- **Fix:** None yet.
-- **Tests:** `operator/exiting_canary_reads_as_idle`, expected to fail.
+- **Fix:** A leader keeps the counters of its last 4,096 terminated components. If more terminate between two samples, or the leader changes then, the rollout still halts.
+- **Tests:** `operator/exiting_canary_reads_as_idle`.
+- **Cost:** Under 1 MiB of memory for each shard.

@@ -3,5 +3,7 @@
 - **Found by:** a model acting as a tester, on real processes.
 - **How it showed:** One node was down during a restore's final steps, so the other shards served and were reported as healthy. A shard was added, and a session in it made 5 keyed calls. The repeated restore exited with 0, and that session was gone. A component deployed there afterwards sent 10 messages: the first 5 never arrived, and the others did. With a component in the added shard, every repetition was refused with `the shard is in use`.
 - **Cause:** `restore_backup` in `crates/backup/src/restore.rs` sends `Begin` to every shard of the current map, even after others have resumed. `ShardLoader::run_step` in `crates/kernel/src/backup/loader.rs` deletes all rows of a shard without components, including its sessions and channels. Its peers keep their sequence numbers, and drop its next segments as duplicates. `Controller::add_shard` is not refused meanwhile.
-- **Fix:** None yet.
-- **Tests:** `operator/repeated_restore_clears_shard`, `operator/repeated_restore_clears_shard --spawn`, expected to fail.
+- **Fix:** While a restore is unfinished, the control group adds only the shards that the restore requests, which it knows by their key's prefix. A run that was paused could list a shard that was added after another run had finished, so each run checks after listing the shards that the restore is still unfinished.
+- **Rejected:** Leaving an added shard out of the repetition. It could have sent frames to a shard that the repetition has yet to clear.
+- **Tests:** `operator/repeated_restore_clears_shard`, `operator/repeated_restore_clears_shard --spawn`, `operator/paused_restore_clears_shard`, `known/spawn_blocks_unfinished_restore`.
+- **Cost:** `cluster add-shard` is refused until the restore has finished. One more request for each restore.

@@ -16,6 +16,12 @@ The first version of this fix missed a batch that release 0.2 had saved and the 
 `operator/rollout_batch_of_release_0_2`. A session's upgrade that names its incarnation and has no key is now attributed as before too.
 A target with the rollout's key counts even beyond the next batch, because a backup's record of the progress can be older than its shards.
 
+A model found two more cases by reading the code. Such a backup can also hold a queued upgrade beyond the next batch, so in a restored
+cluster `rollback` cancels its key in every unrecorded target with queued events (`operator/rollback_after_restore_skips_queue`, in which
+a message stands for the upgrade). And the Rust client's `upgrade` with `expected_incarnation` counted as a rollout's, so it now sends a
+random key. A session that calls `Admin` itself with that option and no key sends the same bytes as a rollout of release 0.2, so no node can
+tell them apart.
+
 A target that another command upgraded to the same module now counts as skipped. The test
 `components_that_changed_after_planning_are_not_upgraded_again` expected it to count as upgraded, which was this bug.
 

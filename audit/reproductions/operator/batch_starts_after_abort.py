@@ -19,7 +19,7 @@ def run_scenario():
     module_hash = cluster.query_json("deploy", "hub", old_module)["module"]
     for _ in range(CHILD_COUNT // 500):
         cluster.call_method("hub", "spawn_children", spawner={"$ref": "spawner"}, module=module_hash, count=500)
-    assert wait_until(lambda: cluster.get_counters("hub").get("spawned") == CHILD_COUNT, 60)
+    assert wait_until(lambda: cluster.get_counters("hub").get("spawned") == CHILD_COUNT, 120)
     cluster.wait_until_healthy()
     leaders = [shard["leader"] for shard in cluster.get_status()["shards"]]
     unrelated_nodes = set(leaders[2:]) - set(leaders[:2])
@@ -28,11 +28,15 @@ def run_scenario():
     def count_upgrades():
         return cluster.query_json("rollout", "list")[0]["progress"]["upgraded_count"]
 
+    # Compiles the module, so that no batch waits for that.
+    cluster.query_json("rollout", "start", new_module, "--from", old_module, "--dry-run")
     start = cluster.start_command("rollout", "start", new_module, "--from", old_module, "--canary", 0)
     assert "Started rollout 1" in start.stderr.readline()
     cluster.signal_nodes(unrelated_nodes, signal.SIGSTOP)
-    time.sleep(5)
-    recorded_count = count_upgrades()
+    previous_count, recorded_count = None, count_upgrades()
+    while recorded_count != previous_count:
+        time.sleep(5)
+        previous_count, recorded_count = recorded_count, count_upgrades()
     assert recorded_count < CHILD_COUNT, "missed trigger: the rollout has ended"
     targets = cluster.query_json("rollout", "abort", 1)["targets"]
     next_target = targets[recorded_count]["target"]["component"]

@@ -1,11 +1,13 @@
 """Reading a backup of release 0.2, which has mode 0600, must not make its rows readable by other users.
 
 The script watches `TMPDIR` while `recount` runs with the umask 022. The control uses a backup of the current release.
+With `--failure` a write of the temporary store fails, which must leave nothing in `TMPDIR`.
 """
 
 import os
 import stat
 import subprocess
+import sys
 from pathlib import Path
 
 from support import BINARY, IS_CONTROL, Cluster, build_agent, run_reproduction
@@ -35,6 +37,12 @@ def run_scenario():
     cluster.query_json("backup", archive, "--rate", 500)
     temporary_directory.mkdir()
     environment = {**os.environ, "TMPDIR": str(temporary_directory)}
+    if "--failure" in sys.argv:
+        command = ["bash", "-c", 'trap "" XFSZ; ulimit -f 1024; exec "$0" recount "$1"', BINARY, archive]
+        result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+        assert IS_CONTROL or "storage failure" in result.stderr, result.stderr
+        paths = list(temporary_directory.iterdir())
+        return not paths, f"after exit_code={result.returncode}, TMPDIR has {paths=}"
     public_tables = set()
     with subprocess.Popen([BINARY, "recount", archive], env=environment, umask=0o022) as recount:
         while recount.poll() is None:

@@ -14,14 +14,16 @@ def run_scenario():
     cluster.query_json("deploy", "ledger", old_module)
     for index in range(4):
         cluster.query_json("deploy", f"escrow-{index}", old_module, "--label", "kind=escrow")
-    start = cluster.start_command("rollout", "start", new_module, "--label", "kind=escrow", "--soak", "6s")
+    start_time = time.monotonic()
+    start = cluster.start_command("rollout", "start", new_module, "--label", "kind=escrow", "--soak", "40s")
     assert wait_until(lambda: "soaking" in cluster.run_command("rollout", "status", 1).stdout, 60)
     (canary,) = (row["component"] for row in cluster.query_json("list") if row["incarnation"] == 2)
-    time.sleep(1)
+    # The soak's first sample must precede the call.
+    time.sleep(10)
     ledger = create_root_reference("ledger")
     cluster.call_method(canary, "send_entries", target=ledger, entries=["settled"], exits=not IS_CONTROL)
-    assert start.poll() is None, "missed trigger: the soak ended before the call"
-    _, stderr = start.communicate(timeout=60)
+    assert time.monotonic() < start_time + 40, "missed trigger: the soak ended before the call"
+    _, stderr = start.communicate(timeout=150)
     assert cluster.call_method("ledger", "get_log") == ["settled"]
     return start.returncode == 0, f"exit_code={start.returncode}: {stderr.splitlines()[-1]}"
 

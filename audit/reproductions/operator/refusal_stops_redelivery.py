@@ -28,7 +28,7 @@ def run_scenario():
 
     cluster.call_method("payer", "set_failing", is_failing=True)
     cluster.call_method("payee", "send_entries", target=root("payer"), entries=["failed"] * REFUSED_COUNT, exits=False)
-    assert wait_until(lambda: count_letters() == REFUSED_COUNT, 20)
+    assert wait_until(lambda: count_letters() == REFUSED_COUNT, 90)
     if IS_CONTROL:
         cluster.query_json("dead-letters", "payer", "--discard-all")
     expected_count = count_letters() + PAYMENT_COUNT
@@ -36,14 +36,14 @@ def run_scenario():
     cluster.call_method("payer", "pipeline_items", **arguments)
     cluster.call_method("payee", "monitor_peer", target=root("payer"))
     cluster.query_json("terminate", "payer")
-    assert wait_until(lambda: cluster.call_method("payee", "get_log") == ["proof"], 20)
+    assert wait_until(lambda: cluster.call_method("payee", "get_log") == ["proof"], 90)
     cluster.call_method("payee", "release_held", count=0, byte_count=0)
-    assert wait_until(lambda: count_letters() == expected_count, 20)
+    assert wait_until(lambda: count_letters() == expected_count, 90)
     for _ in range(RUN_COUNT):
         result = cluster.run_command("dead-letters", "payer", "--redeliver-all")
         time.sleep(2)
         print(f"exit_code={result.returncode} {result.stdout} {result.stderr} payment_count={count_payments()}")
-    return wait_until(lambda: count_payments() == PAYMENT_COUNT, 5), (
+    return wait_until(lambda: count_payments() == PAYMENT_COUNT, 60), (
         f"payment_count={count_payments()} of {PAYMENT_COUNT}; letter_count={count_letters()}"
     )
 

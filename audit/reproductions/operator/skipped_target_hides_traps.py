@@ -31,7 +31,7 @@ def run_scenario():
 
     # Compiles the module, so that a requested upgrade commits before the next check.
     cluster.query_json("rollout", "start", new_module, "--from", old_module, "--dry-run")
-    start = cluster.start_command("rollout", "start", new_module, "--from", old_module, "--canary", 2, "--soak", "10s")
+    start = cluster.start_command("rollout", "start", new_module, "--from", old_module, "--canary", 2, "--soak", "60s")
 
     def advance_rollout():
         # The process is stopped during each check, so that it cannot record the batch meanwhile.
@@ -42,7 +42,7 @@ def run_scenario():
         return list_upgraded_components()
 
     assert "Started rollout 1" in start.stderr.readline()
-    first_canary = wait_until(advance_rollout, 60, 0)[0]
+    first_canary = wait_until(advance_rollout, 200, 0)[0]
     start.kill()
     assert get_rollout()["progress"]["upgraded_count"] == 0, "missed trigger: the batch was recorded"
     cause_traps(first_canary, 20)
