@@ -18,6 +18,7 @@ In the reproduction, 7 to 12 calls are then pending once the first burst has dra
 |---|---|
 | The shard makes numbered calls wait, and only the client refuses, when a call is made | Tried in the Python client. The reproduction passed, in one run. But a call to a full queue then hangs instead of being refused: `test_excess_calls_are_refused_and_only_the_others_run_in_order` timed out after 120 s. It cannot help Rust either, where every refusal arrives through a `Pending`. |
 | Refuse the calls already submitted behind a refused one | Reasoned only. Those in flight may have been admitted, so the shard would have to do it, and each sampled refusal would discard a whole window. A call that is made just afterwards still runs, unless the target stays blocked until the application reads the refusal. Then one unread `Pending` would stop the session's other users, such as all HTTP callers of a token. |
+| Python resends the refused call until the application waits for it, and only then reports the refusal | Reasoned only. The calls behind it have been sent and can still be admitted, so the gap returns when the application waits, and until then a blocking call to that target hangs. |
 
 **Why the rest stays.** A full queue, a downstream queue or a full disk may never drain, and a call that waited for one would hold the calls to the target's other methods.
 Blocking the target until the application reads the refusal would hang a program that retries `start_call` and reads its results at the end. In Rust even the client's own refusal arrives through a `Pending`.

@@ -6,6 +6,11 @@
 
 **Cause.** `ArrivalReader` [dates bytes](pipelined-repeat-runs-again.md) from when the socket was last empty. After the receive window was closed, the socket can be empty while old bytes wait in the sender's buffer.
 
-**Fix.** None yet.
+**Fix.** After a backlog of at least 16 KiB that is 0.5 s old, later bytes keep its date until the sender's buffer must have drained: reads have been pending for 10 s in total, or have returned 16 MiB.
+A client that does not pipeline has no backlog, because a read is pending during each of its requests.
 
-**Test.** `connectors/pipelined_repeat_runs_again --large` is expected to fail.
+**Rejected, not built.** Keeping the date until the socket stays empty for some seconds. A busy connection would keep it for ever.
+
+**Tests.** `connectors/pipelined_repeat_runs_again --large`, `bytes_that_follow_a_large_backlog_have_its_arrival_time_until_the_sender_has_drained`.
+
+**Cost.** For that time, a request on the connection cannot reuse a key that has expired since the backlog. A network that delays the bytes for longer is [like a proxy](repeat-after-key-expiry.md).

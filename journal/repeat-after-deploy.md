@@ -13,10 +13,19 @@ A sessionless key has one target and no references, so its conflict is still def
 **A failed fix of the second case** was `762bcf35`, since undone. Python's `find_shard` returned an integer that remembered the name, and the node searched the name's earlier shards,
 [as HTTP does](key-after-new-deployment.md). An HTTP session's key includes the name, and a library's does not. The next tester, a model, used one session key for two names, one of which had
 moved to the other's shard. The second name created a session there, the search then preferred it, and a payment ran twice in a program that had been correct. A result of `find_shard` from before the move also
-missed the session. Refusing the open when several shards have the key was not tried.
+missed the session.
 
-**What remains.** The second case.
+**Fix of the second case.** No session is redirected. A session that was opened with a key and a shard reads the history of each name that it imports, and of the last name that its client resolved to that shard.
+If the name has been in that shard and in others, each keyed command lists those. The node asks them for the idempotency key under the same session key, and refuses the command if one stores it and its own shard does not.
+The refusal has an unknown outcome, and names that shard.
 
-**Test.** `connectors/repeat_after_deploy_reads_as_no_effect`, also with `--python`. Its `--find-shard` is expected to fail, as is `connectors/named_shard_repeats_call --cached-shard`. Without that option, the latter guards against the failed fix.
+**Rejected, not built.** Refusing the open when another shard has the session's key. That stops a correct program whose keys are all new, as in `connectors/named_shard_repeats_call`.
 
-**Cost.** A different command under a used key also reads as unknown.
+**What remains.** The query reserves nothing, so two live sessions that submit one key at the same time both run it. A reservation in each shard needs a rule for ties and for its release, and was not tried.
+A client of release 0.2 lists no shards. A session that read the history before the move knows the new shard only after it imports the name again, which it must do to reach the new component.
+
+**Tests.** `connectors/repeat_after_deploy_reads_as_no_effect`, also with `--python` and `--find-shard`; `connectors/named_shard_repeats_call`, which guards against the failed fix, also with `--cached-shard`;
+`connectors/moved_name_repeats_call`, also with `--rust`. Its `--concurrent` shows what remains.
+
+**Cost.** A different command under a used key also reads as unknown, and after a move is refused in the name's other shards too. An import by such a session takes two more requests to the control group.
+After a move, each of its keyed commands queries the name's other shards, and waits while one is unavailable. Any token can read the history of a name that it is granted.

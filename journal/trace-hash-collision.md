@@ -5,5 +5,6 @@
 - **Cause:** A keyed fingerprint holds only those 24 bits.
 - **On real processes:** Not reproduced. The node draws the trace ID, so it would take about 16 million deployments. gRPC cannot mark a target as cached.
 - **Harm:** The answer is right for a repeat. Only a new request that reuses a key is misled, and that is [otherwise refused](key-after-new-deployment.md).
-- **Open; no fix was tried.** Storing the whole trace ID with each keyed result is exact, and changes the format.
-- **Test:** `expected_failure_of_new_request_with_a_colliding_trace`.
+- **Fix:** A submission to a cached target stores its whole trace ID beside its key, and only that ID is a resend. A table of its own leaves the stored results as they are.
+- **Cost:** One more row for each sessionless key, and one more read when any key expires.
+- **Test:** `new_request_with_a_colliding_trace_is_not_taken_for_a_resend`.

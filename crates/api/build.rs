@@ -9,6 +9,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .btree_map(".")
         .bytes(".vatwork.v1.Request.put_module")
         .bytes(".vatwork.v1.Response.module")
+        .boxed(".vatwork.v1.SessionRequest.key_check")
         .extern_path(".vatwork.v1.ClientFrame", "crate::proto::ClientFrame")
         .compile_fds(descriptors)?;
     Ok(())

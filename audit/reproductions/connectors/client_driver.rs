@@ -37,6 +37,19 @@ async fn main() -> Result<()> {
             println!("discarded");
             Ok(())
         }
+        "pay_in_named_shard" => {
+            let shard = Some(client.resolve_name("ledger").await?.shard);
+            let session = client.open_session(SessionOptions { shard, ..keyed_options }).await?;
+            let target = session.import_name("bank").await?.get_name();
+            let (method, arguments) =
+                ("record".into(), session.encode_value(&json!({"tag": "payment"}))?);
+            let call = Command::Call { target, method, arguments, names_promise: false };
+            match session.submit_raw_command(Some("payment".into()), call).await {
+                Err(error) if error.is_outcome_unknown() => println!("unknown"),
+                result => println!("{}", if result?.is_ok() { "fulfilled" } else { "rejected" }),
+            }
+            Ok(())
+        }
         "drop_after_release" => drop_after_release(client, is_control).await,
         "hash_map" => repeat_keyed_call(client.open_session(options).await?, is_control).await,
         "short_timeout" => {

@@ -4,13 +4,14 @@
 The program's session key already has a session in shard 1. Between the payment and its repeat, the program uses that
 key for `registry`, which is in shard 2. The control does not.
 With `--cached-shard`, the key has no earlier session, and the repeat uses a result of `find_shard` from before the
-deployment. Its control calls `find_shard` again.
+deployment. That repeat can be refused, if the refusal names the shard that has the outcome. Its control calls
+`find_shard` again.
 """
 
 import sys
 
 from support import IS_CONTROL, run_scenario, start_cluster
-from vatwork import Client
+from vatwork import Client, errors
 
 USES_CACHED_SHARD = "--cached-shard" in sys.argv
 
@@ -34,9 +35,14 @@ async def scenario():
             if not USES_CACHED_SHARD and not IS_CONTROL:
                 record_tag(client, client.find_shard("registry"), "registry", "transfer-1")
             shard = cached_shard if USES_CACHED_SHARD and not IS_CONTROL else client.find_shard("ledger")
-            results.append(record_tag(client, shard, "ledger", "invoice-17"))
+            try:
+                results.append(record_tag(client, shard, "ledger", "invoice-17"))
+            except errors.ConflictError as error:
+                assert shard == 1 and error.is_outcome_unknown and "shard=2" in str(error), error
+                results.append(record_tag(client, 2, "ledger", "invoice-17"))
         log = await cluster.read_log("ledger")
-        return [] if log == ["invoice-17"] else [f"the payment and its repeat got {results=}, and left {log=}"]
+        is_correct = log == ["invoice-17"] and results == [0, 0]
+        return [] if is_correct else [f"the payment and its repeat got {results=}, and left {log=}"]
 
 
 run_scenario(scenario)

@@ -1,5 +1,7 @@
 //! The frames of a client's stream, in the types of the cores.
 
+use std::{collections::BTreeSet, sync::Arc};
+
 use vatwork_abi::limits::MAX_MODULE_BYTES;
 use vatwork_types::{
     NodeId, SessionId, ShardId,
@@ -29,6 +31,20 @@ pub enum ClientRequest {
     Routed(RequestBody),
     /// The gateway checks the token's grant, resolves `name` and imports that component's root.
     ImportName { session: SessionId, name: String },
+    /// The gateway performs `check` if `operation` submits a keyed command, and then passes it on.
+    CheckKey {
+        check: Arc<KeyCheck>,
+        session: SessionId,
+        options: RequestOptions,
+        operation: SessionOperation,
+    },
+}
+
+/// The client's sessions with `session_key` in `other_shards` must not store a new command's key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyCheck {
+    pub session_key: String,
+    pub other_shards: BTreeSet<ShardId>,
 }
 
 /// Requests with their request IDs. An empty frame is a ping.
@@ -69,10 +85,25 @@ impl ClientRequest {
         ))
     }
 
+    /// Adds `check` to an operation of a session, and leaves any other request as it is.
+    pub fn with_key_check(self, check: Option<Arc<KeyCheck>>) -> Self {
+        match (self, check) {
+            (
+                Self::Routed(RequestBody::Shard(
+                    _,
+                    ShardRequest::Session { session, options, operation },
+                )),
+                Some(check),
+            ) => Self::CheckKey { check, session, options, operation },
+            (request, _) => request,
+        }
+    }
+
     /// The group whose leader answers this request.
     pub fn get_session(&self) -> Option<SessionId> {
         match self {
             Self::ImportName { session, .. }
+            | Self::CheckKey { session, .. }
             | Self::Routed(RequestBody::Shard(_, ShardRequest::Session { session, .. })) => {
                 Some(*session)
             }
@@ -83,7 +114,7 @@ impl ClientRequest {
     pub fn get_shard(&self) -> ShardId {
         match self {
             Self::Routed(body) => body.get_shard(),
-            Self::ImportName { session, .. } => session.shard,
+            Self::ImportName { session, .. } | Self::CheckKey { session, .. } => session.shard,
         }
     }
 
@@ -92,6 +123,10 @@ impl ClientRequest {
         let payload_bytes = match self {
             Self::Routed(body) => body.get_payload_size(),
             Self::ImportName { name, .. } => name.len(),
+            Self::CheckKey { check, operation, .. } => {
+                let shard_bytes = check.other_shards.len() * size_of::<ShardId>();
+                check.session_key.len() + shard_bytes + operation.get_payload_size()
+            }
         };
         ENVELOPE_BYTES + payload_bytes
     }

@@ -90,7 +90,14 @@ fn every_request_survives_encoding() {
         .into_iter()
         .map(|operation| ClientRequest::from_operation(session, operation))
         .chain(bodies.map(ClientRequest::Routed))
-        .chain([ClientRequest::ImportName { session, name: "counter".into() }]);
+        .chain([ClientRequest::ImportName { session, name: "counter".into() }])
+        .chain(list_operations().into_iter().map(|operation| {
+            let check = vatwork_api::KeyCheck {
+                session_key: "k".into(),
+                other_shards: [ShardId(3)].into(),
+            };
+            ClientRequest::from_operation(session, operation).with_key_check(Some(check.into()))
+        }));
     let frame = ClientFrame { requests: (0..).zip(requests).collect() };
     let bytes = proto::ClientFrame::from(frame.clone()).encode_to_vec();
     assert_eq!(proto::ClientFrame::decode(&*bytes).unwrap().try_into(), Ok(frame));

@@ -1,16 +1,17 @@
 //! The handle to one cluster.
 
-use std::{future::poll_fn, sync::Arc};
+use std::{collections::BTreeMap, future::poll_fn, sync::Arc};
 
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use vatwork_abi::{Outcome, limits::MAX_IDENTIFIER_BYTES};
 use vatwork_api::{ClientConfig, ClientRequest, Topology};
 use vatwork_types::{
     ComponentId, NodeId, ProcessId, SessionId, ShardId, TraceId,
     cluster_map::ClusterMap,
-    control::{ControlRequest, ControlResponse},
+    control::{ControlRequest, ControlResponse, NameHistory},
     request::{RequestBody, RequestError, Response, ShardRequest},
-    session::{RequestOptions, SINGLE_USE_KEY_PREFIX, SessionOperation},
+    session::{RequestOptions, SINGLE_USE_KEY_PREFIX, SessionOperation, is_sessionless_key},
     status::NodeStatus,
 };
 
@@ -21,6 +22,7 @@ use crate::{
     driver::{Driver, SharedState},
     error::check_limit,
     grpc::GrpcTransport,
+    moved_names::MovedNames,
     numbering::Origin,
     reply::Reply,
     session::OpenedSession,
@@ -38,6 +40,8 @@ const GENERATED_KEY_BYTES: usize = 32;
 pub struct Client {
     submissions: mpsc::UnboundedSender<Submission>,
     shared: Arc<SharedState>,
+    /// A program that opens a session in one of these shards may have chosen it by that name.
+    last_resolved_names: Arc<Mutex<BTreeMap<ShardId, String>>>,
 }
 
 impl Client {
@@ -52,7 +56,7 @@ impl Client {
         let shared = Arc::new(SharedState { discovery, statistics, limited_bytes });
         let (submissions, receiver) = mpsc::unbounded_channel();
         tokio::spawn(Driver::run(shared.clone(), receiver));
-        Ok(Self { submissions, shared })
+        Ok(Self { submissions, shared, last_resolved_names: Arc::default() })
     }
 
     pub fn get_topology(&self) -> Arc<Topology> {
@@ -69,6 +73,20 @@ impl Client {
     }
 
     pub async fn resolve_name(&self, name: &str) -> Result<ComponentId> {
+        let component = self.lookup_name(name).await?;
+        self.last_resolved_names.lock().insert(component.shard, name.to_owned());
+        Ok(component)
+    }
+
+    /// The earlier components of `name`, and their shards.
+    pub async fn fetch_name_history(&self, name: &str) -> Result<NameHistory> {
+        match self.send_control(ControlRequest::GetNameHistory { name: name.to_owned() }).await? {
+            Some(ControlResponse::NameHistory(history)) => Ok(history),
+            response => Err(Error::from_unexpected_response(response)),
+        }
+    }
+
+    pub(crate) async fn lookup_name(&self, name: &str) -> Result<ComponentId> {
         check_limit("name_bytes", name.len(), MAX_IDENTIFIER_BYTES)?;
         match self.send_control(ControlRequest::ResolveName { name: name.to_owned() }).await? {
             Some(ControlResponse::Component(component)) => Ok(component),
@@ -103,13 +121,34 @@ impl Client {
     /// If `options.key` names an existing session, this takes it over: see [`Session`].
     pub async fn open_session(&self, options: SessionOptions) -> Result<Session> {
         let opened = self.send_open_request(&options).await?;
-        Ok(self.start_session(self.take_over_session(opened).await?, &options))
+        let moved_names = self.find_moved_names(&opened, &options).await?;
+        Ok(self.start_session(self.take_over_session(opened).await?, &options, moved_names))
     }
 
     /// Like [`Self::open_session`], but leaves an existing session with the process that has it.
     /// Use it for imports and for commands with idempotency keys.
     pub async fn join_session(&self, options: SessionOptions) -> Result<Session> {
-        Ok(self.start_session(self.send_open_request(&options).await?, &options))
+        let opened = self.send_open_request(&options).await?;
+        let moved_names = self.find_moved_names(&opened, &options).await?;
+        Ok(self.start_session(opened, &options, moved_names))
+    }
+
+    /// `None` if the shard of `opened` cannot depend on a name, or its node precedes release 0.3.
+    async fn find_moved_names(
+        &self,
+        opened: &OpenedSession,
+        options: &SessionOptions,
+    ) -> Result<Option<MovedNames>> {
+        let (Some(shard), Some(key)) = (options.shard, &options.key) else { return Ok(None) };
+        if opened.idle_timeout_s == 0 || is_sessionless_key(key) {
+            return Ok(None);
+        }
+        let moved_names = MovedNames::new(shard, key.clone());
+        let name = self.last_resolved_names.lock().get(&shard).cloned();
+        if let Some(name) = name {
+            moved_names.add_name(self, &name).await?;
+        }
+        Ok(Some(moved_names))
     }
 
     async fn send_open_request(&self, options: &SessionOptions) -> Result<OpenedSession> {
@@ -135,10 +174,15 @@ impl Client {
         take_over_session(opened, |request| self.send_request(request)).await
     }
 
-    fn start_session(&self, opened: OpenedSession, options: &SessionOptions) -> Session {
+    fn start_session(
+        &self,
+        opened: OpenedSession,
+        options: &SessionOptions,
+        moved_names: Option<MovedNames>,
+    ) -> Session {
         let windows = Windows::new(options.sheds_load, self.shared.limited_bytes.clone());
         let origin = if options.key.is_some() { Origin::OpenedByKey } else { Origin::Anonymous };
-        Session::new(self, opened, origin, options.cleanup, windows)
+        Session::new(self, opened, origin, options.cleanup, windows, moved_names)
     }
 
     /// Takes over a session that another process opened, under [`Cleanup::Manual`].
@@ -148,7 +192,7 @@ impl Client {
         let opened = OpenedSession::from_response(response, generate_process_id())?;
         let opened = self.take_over_session(opened).await?;
         let windows = Windows::new(false, self.shared.limited_bytes.clone());
-        Ok(Session::new(self, opened, Origin::Resumed, Cleanup::Manual, windows))
+        Ok(Session::new(self, opened, Origin::Resumed, Cleanup::Manual, windows, None))
     }
 
     /// Sends a raw request until it is answered, and returns its last response.

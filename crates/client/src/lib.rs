@@ -24,6 +24,7 @@ mod driver;
 mod error;
 mod grpc;
 mod maintenance;
+mod moved_names;
 mod name_table;
 mod numbering;
 mod operator;

@@ -34,6 +34,7 @@ use crate::{
     dispatch::{LaneKey, Submission, Timing},
     error::check_limit,
     maintenance::Maintenance,
+    moved_names::MovedNames,
     name_table::NameTable,
     numbering::{NextSequence, Numbering, Origin},
     pending::{self, Decoder},
@@ -139,6 +140,7 @@ pub(crate) struct SessionState {
     /// Empty under [`Cleanup::Automatic`].
     deferred_releases: Mutex<DeferredReleases>,
     unread_refusals: Arc<UnreadRefusals>,
+    moved_names: Option<MovedNames>,
     drop_signal: Option<oneshot::Sender<u64>>,
 }
 
@@ -157,6 +159,7 @@ impl Session {
         origin: Origin,
         cleanup: Cleanup,
         windows: Windows,
+        moved_names: Option<MovedNames>,
     ) -> Self {
         let keep_alive_interval = match idle_timeout_s {
             0 => DEFAULT_KEEP_ALIVE_INTERVAL,
@@ -177,6 +180,7 @@ impl Session {
             names: Arc::default(),
             deferred_releases: Mutex::default(),
             unread_refusals: Arc::default(),
+            moved_names,
             drop_signal: Some(drop_sender),
         });
         let maintenance = Maintenance {
@@ -219,8 +223,12 @@ impl Session {
     /// Imports the root object of the component called `name`, which the token must grant.
     pub async fn import_name(&self, name: &str) -> Result<Reference> {
         check_limit("name_bytes", name.len(), MAX_IDENTIFIER_BYTES)?;
-        self.perform_import(ClientRequest::ImportName { session: self.0.id, name: name.to_owned() })
-            .await
+        let request = ClientRequest::ImportName { session: self.0.id, name: name.to_owned() };
+        let root = self.perform_import(request).await?;
+        if let Some(moved_names) = &self.0.moved_names {
+            moved_names.add_name(&self.0.client, name).await?;
+        }
+        Ok(root)
     }
 
     /// Repeats `request` if a release of its name overlaps it. The repeat either adds the name again
@@ -473,6 +481,12 @@ impl Session {
             }
             _ => None,
         };
+        let key_check = match (&operation, &self.0.moved_names) {
+            (SessionOperation::Submit { id: CommandId::Key(_), .. }, Some(moved_names)) => {
+                moved_names.find_key_check()
+            }
+            _ => None,
+        };
         // Leases keep an automatic release from overtaking a use of its names, but not this one.
         let releases_used_name = is_automatic
             && matches!(&operation, SessionOperation::Submit { command: Command::Release { names }, .. }
@@ -486,7 +500,15 @@ impl Session {
         let timing = if sheds_load { Timing::UnlessOverloaded } else { Timing::Immediate };
         let lane = LaneKey::from_request(&request, timing, is_automatic && !releases_used_name);
         let reply = ReplySender::new(reply);
-        self.0.client.enqueue_request(Submission { request, timing, lane, reply, permit, names });
+        self.0.client.enqueue_request(Submission {
+            request,
+            timing,
+            lane,
+            reply,
+            permit,
+            names,
+            key_check,
+        });
     }
 
     pub(crate) async fn perform_operation(&self, operation: SessionOperation) -> Result<Response> {

@@ -2,9 +2,12 @@
 //!
 //! Commands are always forwarded, because only the kernel can consume their sequence numbers.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
-use vatwork_api::ClientRequest;
+use vatwork_api::{ClientRequest, KeyCheck};
 use vatwork_client::{Client, Operator};
 use vatwork_types::{
     ComponentId, SessionId, ShardId,
@@ -12,10 +15,10 @@ use vatwork_types::{
     control::{ActionBatch, ControlRequest},
     inspect::{Query, Report},
     request::{RequestBody, RequestError, ShardRequest},
-    session::{Capability, SessionOperation},
+    session::{Capability, CommandId, SessionOperation},
 };
 
-use crate::{authentication::Caller, http::may_store_keys};
+use crate::{authentication::Caller, http::may_store_keys, key_check::check_other_shards};
 
 /// How long a shard's capture waits for the control group to confirm its audit record.
 const CAPTURE_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,6 +38,11 @@ pub(crate) enum Preparation {
         /// It must exist, or the import would designate the component that later gets its ID.
         imported_component: Option<ComponentId>,
         action: Option<String>,
+        body: Box<RequestBody>,
+    },
+    CheckKey {
+        check: Arc<KeyCheck>,
+        key: String,
         body: Box<RequestBody>,
     },
     /// Nodes cache names, and rely on a name moving only after its component has ended.
@@ -63,12 +71,24 @@ pub(crate) fn admit_request(
             caller.check_name(&name)?;
             return Ok(Admission::Prepare(Preparation::ResolveName { session, name }));
         }
+        ClientRequest::CheckKey { check, session, options, operation } => {
+            let key = match &operation {
+                SessionOperation::Submit { id: CommandId::Key(key), .. } => Some(key.clone()),
+                _ => None,
+            };
+            let request = ClientRequest::with_options(session, options, operation);
+            return Ok(match (admit_request(caller, origin, request)?, key) {
+                (Admission::Forward(body), Some(key)) => {
+                    Admission::Prepare(Preparation::CheckKey { check, key, body: body.into() })
+                }
+                (admission, _) => admission,
+            });
+        }
     };
     match &body {
         RequestBody::Control(
             ControlRequest::RecordActions(_)
             | ControlRequest::RegisterFounder { .. }
-            | ControlRequest::GetNameHistory { .. }
             | ControlRequest::RemovePredecessor { .. },
         ) if origin == Origin::Client => {
             let message = "only a node can send this request".into();
@@ -165,6 +185,9 @@ pub(crate) async fn prepare_request(
     preparation: Preparation,
 ) -> vatwork_client::Result<RequestBody> {
     match preparation {
+        Preparation::CheckKey { check, key, body } => {
+            check_other_shards(client, &check, body.get_shard(), &key).await.map(|()| *body)
+        }
         Preparation::UnbindName { name, component } => {
             let operator = Operator::new(client);
             if operator.is_live(component).await? {

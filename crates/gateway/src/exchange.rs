@@ -9,7 +9,7 @@ use std::{
 
 use futures::{Stream, StreamExt};
 use tokio::{
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore},
     task::{AbortHandle, JoinSet},
     time::{Instant, timeout},
 };
@@ -33,6 +33,8 @@ use crate::{
 /// Estimated size of one stream's requests that the backend has not consumed.
 const MAX_INGRESS_BYTES: usize = 4 << 20;
 const MAX_PREPARATION_COUNT: usize = MAX_FRAME_REQUEST_COUNT;
+/// Estimated size of one stream's requests that are being prepared.
+const MAX_PREPARATION_BYTES: usize = 4 << 20;
 /// A stream that is not being read cannot answer pings, so it sends frames at this interval.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) const OVERLOADED: RequestError = RequestError::from_overload(Cause::NodeBuffers, 100);
@@ -95,29 +97,43 @@ impl FrameReader {
     async fn read_frames(self, frames: impl Stream<Item = Result<ClientFrame, Status>>) {
         let mut frames = pin!(frames);
         let mut preparations = JoinSet::new();
+        let preparation_bytes = Arc::new(Semaphore::new(MAX_PREPARATION_BYTES));
         while let Some(frame) = frames.next().await {
             while preparations.try_join_next().is_some() {}
             match frame {
                 Ok(frame) if frame.requests.is_empty() => self.update_outbox(Outbox::request_frame),
-                Ok(frame) => self.handle_frame(frame, &mut preparations).await,
+                Ok(frame) => self.handle_frame(frame, &mut preparations, &preparation_bytes).await,
                 Err(status) => return self.update_outbox(|outbox| outbox.close(status)),
             }
         }
         preparations.join_all().await;
     }
 
-    async fn handle_frame(&self, frame: ClientFrame, preparations: &mut JoinSet<()>) {
+    async fn handle_frame(
+        &self,
+        frame: ClientFrame,
+        preparations: &mut JoinSet<()>,
+        preparation_bytes: &Arc<Semaphore>,
+    ) {
         let mut requests = Vec::with_capacity(frame.requests.len());
         let mut byte_count = 0;
         for (request_id, request) in frame.requests {
-            byte_count += request.estimate_size();
+            let request_bytes = request.estimate_size();
+            byte_count += request_bytes;
             match admit_request(&self.caller, self.origin, request) {
                 Ok(Admission::Forward(body)) => requests.push(self.build_request(request_id, body)),
-                Ok(Admission::Prepare(..)) if preparations.len() >= MAX_PREPARATION_COUNT => {
-                    self.refuse_request(request_id, OVERLOADED);
-                }
                 Ok(Admission::Prepare(preparation)) => {
-                    preparations.spawn(self.clone().prepare_and_forward(request_id, preparation));
+                    let permit_count = request_bytes.min(MAX_PREPARATION_BYTES) as u32;
+                    match preparation_bytes.clone().try_acquire_many_owned(permit_count) {
+                        Ok(permit) if preparations.len() < MAX_PREPARATION_COUNT => {
+                            preparations.spawn(self.clone().prepare_and_forward(
+                                request_id,
+                                preparation,
+                                permit,
+                            ));
+                        }
+                        _ => self.refuse_request(request_id, OVERLOADED),
+                    }
                 }
                 Err(error) => self.refuse_request(request_id, error),
             }
@@ -127,7 +143,12 @@ impl FrameReader {
         }
     }
 
-    async fn prepare_and_forward(self, request_id: u64, preparation: Preparation) {
+    async fn prepare_and_forward(
+        self,
+        request_id: u64,
+        preparation: Preparation,
+        permit: OwnedSemaphorePermit,
+    ) {
         let prepare = async {
             let local_client = self.gateway.get_local_client(&self.caller).await?;
             prepare_request(&local_client.client, preparation).await
@@ -135,7 +156,8 @@ impl FrameReader {
         match prepare.await {
             Ok(body) => {
                 let request = self.build_request(request_id, body);
-                self.forward_requests(vec![request], size_of::<Request>()).await;
+                self.forward_requests(vec![request], size_of::<Request>() + permit.num_permits())
+                    .await;
             }
             Err(Error::Overloaded { retry_after, overload }) => {
                 let retry_after_ms = retry_after.as_millis() as u32;

@@ -16,6 +16,7 @@ mod grpc;
 mod head_timer;
 mod http;
 mod isolation;
+mod key_check;
 mod limits;
 mod listener;
 mod local_client;

@@ -163,7 +163,7 @@ pub enum ControlRequest {
     RemoveUnjoinedNode {
         node: NodeId,
     },
-    /// Only nodes send this. Returns `NameHistory`.
+    /// Returns `NameHistory`.
     GetNameHistory {
         name: String,
     },

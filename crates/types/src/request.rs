@@ -184,6 +184,16 @@ impl RequestError {
         Self::Conflict { message: format!("idempotency key={key:?} {AMBIGUOUS_KEY_SUFFIX}") }
     }
 
+    /// The same for a `key` that the session with `session_key` in another `shard` stores.
+    pub fn from_key_of_other_shard(session_key: &str, shard: ShardId, key: &str) -> Self {
+        let message = format!(
+            "a name has moved between shards: open the session with key={session_key:?} in \
+             shard={shard} to get the stored outcome, or use a new idempotency key for a new call; \
+             in that session, idempotency key={key:?} {AMBIGUOUS_KEY_SUFFIX}"
+        );
+        Self::Conflict { message }
+    }
+
     pub const fn from_overload(cause: Cause, retry_after_ms: u32) -> Self {
         Self::Overloaded { retry_after_ms, overload: Overload::from_cause(cause) }
     }

@@ -145,7 +145,7 @@ impl SessionOperation {
         )
     }
 
-    pub(crate) fn get_payload_size(&self) -> usize {
+    pub fn get_payload_size(&self) -> usize {
         let get_id_size = |id: &CommandId| if let CommandId::Key(key) = id { key.len() } else { 0 };
         match self {
             Self::Submit { id, command, .. } => get_id_size(id) + command.get_payload_size(),

@@ -1,6 +1,5 @@
 """The handle to one cluster."""
 
-import json
 import math
 import os
 import random
@@ -8,30 +7,25 @@ import secrets
 import uuid
 from typing import Self
 
-from vatwork._codec import SINGLE_USE_KEY_PREFIX, check_identifier, check_key
+from vatwork._codec import SINGLE_USE_KEY_PREFIX, check_key
 from vatwork._dispatcher import Submission
 from vatwork._driver import Driver
+from vatwork._names import CONTROL_SHARD, find_other_shards, parse_component_id, resolve_name
 from vatwork._window import ClientBudget, Windows
 from vatwork.config import ClientConfig
 from vatwork.errors import EncodeError, SessionFencedError
 from vatwork.pending import Steps
 from vatwork.session import Session
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
-from vatwork.v1.session_pb2 import AllocatedId, OpenSession, SessionRequest, TakeOver
+from vatwork.v1.session_pb2 import KeyCheck, OpenSession, SessionRequest, TakeOver
 from vatwork.v1.value_pb2 import Empty
 
-CONTROL_SHARD = 0
 FIRST_KERNEL_SHARD = 1
 
 
 def generate_process_id() -> int:
     """Independent of `random`, whose state an application can seed or copy by forking."""
     return secrets.randbits(64) or 1
-
-
-def parse_component_id(text: str) -> AllocatedId:
-    shard, epoch, counter = map(int, text.removeprefix("c").split("."))
-    return AllocatedId(shard=shard, epoch=epoch, counter=counter)
 
 
 class Client:
@@ -48,6 +42,8 @@ class Client:
             config = ClientConfig.from_file(config)
         self._driver = Driver(config, timeout_s)
         self._budget = ClientBudget()
+        # A program that opens a session in one of these shards may have chosen it by that name.
+        self._last_resolved_names: dict[int, str] = {}
 
     def __enter__(self) -> Self:
         return self
@@ -73,13 +69,16 @@ class Client:
         Returning to a session fences the process that had it, unless that has made only calls with
         idempotency keys. Without `takes_over`, this process is the one limited to such calls.
         """
+        checked_key = None if shard is None else key
         if shard is None:
             shard = self._choose_shard() if key is None else FIRST_KERNEL_SHARD
         if key is not None:
             check_key("key", key)
         if not 0 <= idle_timeout_s < 2**32:
             raise EncodeError(f"idle_timeout_s={idle_timeout_s} is outside 0 to 2**32 - 1")
-        steps = self._open_session(shard, key, math.ceil(idle_timeout_s), sheds_load, takes_over)
+        steps = self._open_session(
+            shard, key, checked_key, math.ceil(idle_timeout_s), sheds_load, takes_over
+        )
         return self._driver.run_operation(steps)
 
     def resolve_name(self, name: str) -> str:
@@ -110,7 +109,13 @@ class Client:
         self._driver.close()
 
     def _open_session(
-        self, shard: int, key: str | None, idle_timeout_s: int, sheds_load: bool, takes_over: bool
+        self,
+        shard: int,
+        key: str | None,
+        checked_key: str | None,
+        idle_timeout_s: int,
+        sheds_load: bool,
+        takes_over: bool,
     ) -> Steps[Session]:
         process = generate_process_id()
         operation = OpenSession(
@@ -121,6 +126,13 @@ class Client:
             process=process,
         )
         opened = yield from self._request_session(Request(open_session=operation), shard)
+        key_check = None
+        # A node before release 0.3 reports no `idle_timeout_s`, and keeps no history of names.
+        if checked_key is not None and opened.idle_timeout_s:
+            key_check = KeyCheck(session_key=checked_key)
+            if name := self._last_resolved_names.get(shard):
+                other_shards = yield from find_other_shards(self._driver, name, shard)
+                key_check.other_shards.extend(other_shards)
         if (
             takes_over
             and not opened.owner
@@ -139,13 +151,14 @@ class Client:
             for listener in self._driver.takeover_listeners.copy():
                 listener(opened.session, process)
         windows = Windows(self._budget, sheds_load)
-        return Session(self._driver, opened, process, idle_timeout_s, windows, key is not None)
+        return Session(
+            self._driver, opened, process, idle_timeout_s, windows, key is not None, key_check
+        )
 
     def _resolve_name(self, name: str) -> Steps[str]:
-        check_identifier("name", name)
-        request = Request(control_json=json.dumps({"resolve_name": {"name": name}}))
-        response = yield from self._driver.perform_request(Submission(request, CONTROL_SHARD))
-        return str(json.loads(response.control_json)["component"])
+        component = yield from resolve_name(self._driver, name)
+        self._last_resolved_names[parse_component_id(component).shard] = name
+        return component
 
     def _request_session(self, request: Request, shard: int) -> Steps[SessionOpened]:
         return (yield from self._driver.perform_request(Submission(request, shard))).session_opened

@@ -20,6 +20,7 @@ from vatwork._dispatcher import (
     format_component_id,
 )
 from vatwork._driver import Driver
+from vatwork._names import find_other_shards
 from vatwork._window import Permit, Windows
 from vatwork.pending import Pending, Steps
 from vatwork.reference import Reference
@@ -28,6 +29,7 @@ from vatwork.v1.session_pb2 import (
     TARGET_OVERLOAD_REPORT,
     AllocatedId,
     DiscardResults,
+    KeyCheck,
     Release,
     SessionRequest,
     Submit,
@@ -52,7 +54,10 @@ class Session:
         idle_timeout_s: int,
         windows: Windows,
         has_key: bool,
+        key_check: KeyCheck | None,
     ) -> None:
+        # If a name chose the session's shard and has moved, other shards can store its keys.
+        self._key_check = key_check
         self._has_key = has_key
         self._driver = driver
         self._windows = windows
@@ -102,6 +107,9 @@ class Session:
             submission = self._create_submission(SessionRequest(import_name=name))
             submission.lane = SpecialLane.IMPORTS
             response = yield from self._driver.perform_request(submission)
+            if self._key_check is not None:
+                shards = yield from find_other_shards(self._driver, name, self._id.shard)
+                self._key_check.other_shards.extend(shards - set(self._key_check.other_shards))
             return Reference._from_name(self, response.imported)
 
         return self._driver.run_operation(import_root())
@@ -309,6 +317,8 @@ class Session:
             submission.on_answer = lambda: self._record_answer(command_id.sequence)
         else:
             command_id.key, operation.key_deadline = idempotency_key, self._key_deadline
+            if self._key_check is not None and self._key_check.other_shards:
+                operation.key_check.CopyFrom(self._key_check)
         self._driver.submit_request(submission)
         decode_response = functools.partial(_codec.decode_outcome, self)
         return Pending(submission, decode_response, self._driver.timeout_s)

@@ -12,7 +12,7 @@ use super::{
     encode_postcard,
 };
 use crate::{
-    ClientFrame, ClientRequest, MAX_FRAME_REQUEST_COUNT,
+    ClientFrame, ClientRequest, KeyCheck, MAX_FRAME_REQUEST_COUNT,
     proto::{self, request::Body, session_request::Operation},
 };
 
@@ -49,7 +49,11 @@ impl From<ClientRequest> for Body {
                 session,
                 RequestOptions::default(),
                 Operation::ImportName(name),
+                None,
             ),
+            ClientRequest::CheckKey { check, session, options, operation } => {
+                encode_session_request(session, options, operation.into(), Some(&check))
+            }
             ClientRequest::Routed(RequestBody::Shard(ShardId(shard), request)) => match request {
                 ShardRequest::OpenSession {
                     key,
@@ -64,7 +68,7 @@ impl From<ClientRequest> for Body {
                     process,
                 }),
                 ShardRequest::Session { session, options, operation } => {
-                    encode_session_request(session, options, operation.into())
+                    encode_session_request(session, options, operation.into(), None)
                 }
                 ShardRequest::Inspect(query) => {
                     Self::Inspect(proto::Inspect { shard, query_json: encode_json(&query) })
@@ -86,6 +90,7 @@ fn encode_session_request(
     session: SessionId,
     options: RequestOptions,
     operation: Operation,
+    key_check: Option<&KeyCheck>,
 ) -> Body {
     Body::Session(proto::SessionRequest {
         session: Some(session.into()),
@@ -97,6 +102,12 @@ fn encode_session_request(
         key_deadline: options.key_deadline,
         keeps_shared_names: options.keeps_shared_names,
         fingerprint: options.fingerprint,
+        key_check: key_check.map(|check| {
+            Box::new(proto::KeyCheck {
+                session_key: check.session_key.clone(),
+                other_shards: check.other_shards.iter().map(|shard| shard.0).collect(),
+            })
+        }),
         target_overload: match options.target_overload {
             TargetOverload::Shed => proto::TargetOverload::Unspecified,
             TargetOverload::Report => proto::TargetOverload::Report,

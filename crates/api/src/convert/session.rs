@@ -2,7 +2,7 @@
 
 use vatwork_abi::{LocalName, Value};
 use vatwork_types::{
-    ProcessId, TraceId,
+    ProcessId, ShardId, TraceId,
     session::{Capability, Command, CommandId, RequestOptions, SessionOperation, TargetOverload},
 };
 
@@ -11,7 +11,7 @@ use super::{
     value::{decode_list, encode_list},
 };
 use crate::{
-    ClientRequest,
+    ClientRequest, KeyCheck,
     proto::{self, Empty, command_id, session_request::Operation, submit},
 };
 
@@ -98,7 +98,12 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             key_deadline: request.key_deadline,
             keeps_shared_names: request.keeps_shared_names,
         };
-        Ok(Self::with_options(session, options, operation))
+        let key_check = request.key_check.map(|check| {
+            let proto::KeyCheck { session_key, other_shards } = *check;
+            let other_shards = other_shards.into_iter().map(ShardId).collect();
+            KeyCheck { session_key, other_shards }.into()
+        });
+        Ok(Self::with_options(session, options, operation).with_key_check(key_check))
     }
 }
 

@@ -17,7 +17,8 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use vatwork_api::{
-    ClientFrame, ClientRequest, RouteUpdate, ServerFrame, Topology, token::REVOKED_TOKEN_MESSAGE,
+    ClientFrame, ClientRequest, KeyCheck, RouteUpdate, ServerFrame, Topology,
+    token::REVOKED_TOKEN_MESSAGE,
 };
 use vatwork_types::{
     NodeId, SessionId, ShardId,
@@ -55,6 +56,8 @@ pub(crate) struct Submission {
     pub permit: Option<Permit>,
     /// Keeps the names in the request from being released until it is acknowledged.
     pub names: Option<NameLease>,
+    /// Accompanies each attempt of a keyed command until it is acknowledged.
+    pub key_check: Option<Arc<KeyCheck>>,
 }
 
 impl Submission {
@@ -62,7 +65,7 @@ impl Submission {
     pub fn new(request: ClientRequest, timing: Timing, reply: &Arc<Reply>) -> Self {
         let (lane, reply) =
             (LaneKey::from_request(&request, timing, false), ReplySender::new(reply));
-        Self { request, timing, lane, reply, permit: None, names: None }
+        Self { request, timing, lane, reply, permit: None, names: None, key_check: None }
     }
 }
 
@@ -329,9 +332,8 @@ fn get_queue_key(request: &ClientRequest) -> QueueKey {
         | ClientRequest::ImportName { session, .. } => {
             (session.shard, QueueKind::Imports(*session))
         }
-        ClientRequest::Routed(RequestBody::Shard(_, ShardRequest::Session { session, .. })) => {
-            (session.shard, QueueKind::Session(*session))
-        }
+        ClientRequest::Routed(RequestBody::Shard(_, ShardRequest::Session { session, .. }))
+        | ClientRequest::CheckKey { session, .. } => (session.shard, QueueKind::Session(*session)),
         ClientRequest::Routed(body) => (body.get_shard(), QueueKind::Sessionless),
     }
 }

@@ -1,10 +1,10 @@
 //! The unanswered requests of one session, or those to one shard that have no session.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
-use vatwork_api::ClientRequest;
+use vatwork_api::{ClientRequest, KeyCheck};
 use vatwork_types::{
     NodeId,
     request::{RequestBody, RequestError, Response, ShardRequest},
@@ -63,6 +63,7 @@ struct Entry {
     reply: ReplySender,
     permit: Option<Permit>,
     names: Option<NameLease>,
+    key_check: Option<Arc<KeyCheck>>,
     timing: Timing,
     lane: LaneKey,
     submitted_at: Instant,
@@ -212,13 +213,14 @@ impl RequestQueue {
     }
 
     pub fn push_request(&mut self, now: Instant, serial_number: u64, submission: Submission) {
-        let Submission { request, timing, lane, reply, permit, names } = submission;
+        let Submission { request, timing, lane, reply, permit, names, key_check } = submission;
         let (size, phase, submitted_at) = (request.estimate_size(), Phase::Queued, now);
         let mut entry = Entry {
             request,
             reply,
             permit,
             names,
+            key_check,
             timing,
             lane,
             submitted_at,
@@ -288,6 +290,7 @@ impl RequestQueue {
                 _ => Some(0),
             };
         }
+        let request = request.with_key_check(entry.key_check.clone());
         Some((AttemptId::new(serial_number, entry.send_count), request))
     }
 
@@ -402,7 +405,7 @@ impl RequestQueue {
         };
         let refetch_at = now + refetch_delay;
         (entry.size, entry.phase) = (0, Phase::Accepted { refetch_at });
-        (entry.lane, entry.names) = (LaneKey::Fetches, None);
+        (entry.lane, entry.names, entry.key_check) = (LaneKey::Fetches, None, None);
         self.refetch_schedule.insert((refetch_at, serial_number));
         self.entries.insert(serial_number, entry);
     }

@@ -21,7 +21,7 @@ use axum::{
 pub(crate) use body::{discard_body, read_body};
 pub use error::ApiError;
 pub(crate) use key_deadlines::KeyDeadlines;
-pub(crate) use predecessors::may_store_keys;
+pub(crate) use predecessors::{may_store_keys, query_key};
 pub(crate) use targets::Targets;
 pub(crate) use unchecked_keys::{has_idempotency_key, mark_inconclusive_error};
 use vatwork_api::json::MAX_JSON_BYTES;

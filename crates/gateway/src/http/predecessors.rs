@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use vatwork_client::{Client, Error, Operator, Result};
 use vatwork_types::{
     ComponentId, ShardId,
-    control::{ControlRequest, ControlResponse, NameHistory},
+    control::ControlRequest,
     inspect::{KeyStatus, Query, Report},
     request::RequestError,
     session::format_sessionless_key,
@@ -25,7 +25,7 @@ pub(super) struct Predecessors {
 impl Predecessors {
     /// `name` must have been bound to `current` before this call.
     pub async fn fetch_list(client: &Client, name: &str, current: ComponentId) -> Result<Self> {
-        let mut components = fetch_history(client, name).await?.predecessors;
+        let mut components = client.fetch_name_history(name).await?.predecessors;
         components.retain(|component| *component != current);
         Ok(Self { name: name.to_owned(), components: components.into() })
     }
@@ -82,7 +82,7 @@ pub(super) async fn find_session_shard(
     session_key: &str,
 ) -> Result<ShardId> {
     let current_shard = client.resolve_name(name).await?.shard;
-    let mut other_shards = fetch_history(client, name).await?.shards;
+    let mut other_shards = client.fetch_name_history(name).await?.shards;
     other_shards.remove(&current_shard);
     if !other_shards.is_empty() {
         for shard in [current_shard].into_iter().chain(other_shards) {
@@ -102,15 +102,7 @@ pub(crate) async fn may_store_keys(client: &Client, component: ComponentId) -> R
     Ok(status != KeyStatus::NoSession)
 }
 
-async fn fetch_history(client: &Client, name: &str) -> Result<NameHistory> {
-    let request = ControlRequest::GetNameHistory { name: name.to_owned() };
-    match Operator::new(client).send_control(request).await? {
-        Some(ControlResponse::NameHistory(history)) => Ok(history),
-        response => Err(Error::from_unexpected_response(response)),
-    }
-}
-
-async fn query_key(
+pub(crate) async fn query_key(
     client: &Client,
     shard: ShardId,
     session_key: String,

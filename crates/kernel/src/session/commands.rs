@@ -29,7 +29,7 @@ use crate::{
     },
     storage::{
         rows::{CommandResult, CommandState, Session, Subscriber},
-        schema::{PromiseKey, ResultKey},
+        schema::{CachedTraceKey, PromiseKey, ResultKey},
     },
     transaction::{check_limit, check_method_name, check_name_kind, check_value_size},
 };
@@ -102,11 +102,11 @@ impl Kernel {
         let fingerprint = self.compute_fingerprint(session, &id, &command, trace);
         // A key belongs to one component, so a stored one must not answer a new request, which is
         // for the successor. A resend must get its answer, or it would run on the successor too.
-        if is_stale && matches!(id, CommandId::Key(_)) {
-            let result = self.store.get(ResultKey(session, id.clone()));
-            if result.is_none_or(|result| result.fingerprint != fingerprint) {
-                return Err(create_stale_target_error());
-            }
+        if is_stale
+            && let CommandId::Key(key) = &id
+            && self.store.get(CachedTraceKey(session, key.clone())) != Some(&trace)
+        {
+            return Err(create_stale_target_error());
         }
         self.discard_earlier_refusal(session, &id, fingerprint);
         self.check_key_expiry(session, &id, fingerprint, options)?;
@@ -136,6 +136,11 @@ impl Kernel {
             alarm: None,
         };
         let message = self.perform_action(session, &id, action, &mut result);
+        if options.is_target_cached
+            && let CommandId::Key(key) = &id
+        {
+            self.store.insert(CachedTraceKey(session, key.clone()), trace);
+        }
         // Sending can settle the command, so its result must exist first.
         self.store_result(session, id.clone(), result);
         self.report_result(reply_to, session, id)?;

@@ -20,7 +20,7 @@ use crate::{
     storage::{
         KeyRange,
         rows::{Alarm, CommandResult, CommandState, Garbage, Subscription},
-        schema::{ImportNameKey, KeyedUseKey, ResultKey, SessionKey},
+        schema::{CachedTraceKey, ImportNameKey, KeyedUseKey, ResultKey, SessionKey},
     },
     transaction::check_limit,
 };
@@ -394,6 +394,9 @@ impl Kernel {
     /// Frees a result, pending or not, of an open or closed session.
     pub(crate) fn discard_result(&mut self, session: HolderId, id: CommandId) {
         let Some(result) = self.store.remove(ResultKey(session, id.clone())) else { return };
+        if let CommandId::Key(key) = &id {
+            self.store.remove(CachedTraceKey(session, key.clone()));
+        }
         if let Some(row) = self.store.get_mut(SessionKey(session)) {
             row.result_count -= 1;
             let result_count = row.result_count;

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use vatwork_abi::{Incarnation, LocalName, Manifest, ModuleHash, Record};
 use vatwork_types::{
-    ClientId, ComponentId, ProcessId, ShardId, TokenId,
+    ClientId, ComponentId, ProcessId, ShardId, TokenId, TraceId,
     backup::RestoreProgress,
     format::FormatVersion,
     inspect::{LogRecord, UpgradeRecord},
@@ -217,6 +217,8 @@ define_tables! {
     /// Finds the session that a token opened with a key in format version 1.
     23 Lazy session_index: SessionIndexKey(token: TokenId, key: String) => HolderId;
     24 Lazy results: ResultKey(session: HolderId, command: CommandId) => CommandResult;
+    /// The trace ID of the submission that stored a key's result, if its target was cached.
+    148 Bulk cached_traces: CachedTraceKey(session: HolderId, key: String) => TraceId;
     /// The keys whose results have expired within the last retention.
     145 Lazy expired_keys: ExpiredKey(session: HolderId, key: String)
         => crate::session::expired_keys::Expiry;

@@ -145,10 +145,9 @@ fn resend_of_a_saved_keyed_call_gets_its_outcome_after_its_cached_target_has_ter
     assert_eq!(process.run_operation(&mut client, submission), create_total(5));
 }
 
-/// A fingerprint keeps 24 bits of the trace ID's hash, so it can take a new request for a resend.
+/// A fingerprint keeps 24 bits of the trace ID's hash, which cannot tell these two apart.
 #[test]
-#[should_panic(expected = "a new request got response=Settled")]
-fn expected_failure_of_new_request_with_a_colliding_trace() {
+fn new_request_with_a_colliding_trace_is_not_taken_for_a_resend() {
     let mut traces = std::collections::HashMap::new();
     let (first, second) = (1..u64::MAX)
         .find_map(|trace| {
