@@ -8,6 +8,13 @@ which the handler passed on with `resolver.settle`. `resume` trapped again in bo
 **Cause.** `decode_outcome` reports a wrong type as `InvalidResult`, but unlike [`decode_arguments`](invalid-arguments-suspend.md) it does not attribute an exceeded limit to the sender.
 `Rejection::into_error` keeps every cause and adds a text, so a rejection that just fit in the callee's result exceeds the 2 MiB of a syscall.
 
-**Open.** No fix was attempted.
+**Fix.** The SDK sets the same flag while it decodes a value. The kernel then delivers the notification once more, with `InvalidResult` instead of the value.
+A join becomes a dead letter instead, because replacing all of its values would lose the valid ones. `into_error` replaces the largest errors by a text until the rest fit.
 
-**Test.** `known/costly_result_suspends_watcher`, also with `--rejection`. Both are expected failures.
+**A first attempt** repeated a notification after every `InvalidArguments`. The simulator showed that this changes the ABI for a guest that returns it by itself.
+
+**Cost.** Such a notification runs twice. A module must be rebuilt.
+
+**Limit.** By reading, a value that decodes just within a limit can still leave too little for its handler.
+
+**Tests.** `undecodable_value_reaches_its_handler_as_an_invalid_result` and `known/costly_result_suspends_watcher`, also with `--rejection`.

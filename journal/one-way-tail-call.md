@@ -6,8 +6,15 @@
 it became one. The same happens if the router returns the call's promise, or settles a deferred result with the rejection.
 
 **Cause.** For a one-way message, `take_reply_resolver` allocates a resolver whose promise has no record. The tail call is then a call, so `reject_message` rejects that promise, and `settle_promise` drops the outcome.
-The [guest ABI](../docs/guest-abi.md) says that nobody watches this promise, but [concepts](../docs/concepts.md#deliveries) and `Call::send` promise a dead letter for every failed one-way message.
+The guest ABI said that nobody watches this promise, but [concepts](../docs/concepts.md#deliveries) and `Call::send` promise a dead letter for every failed one-way message.
 
-**Open.** No fix was attempted. Forwarding such a resolver could send a one-way message, as a stale one does. The other two forms need a record of the failure.
+**Fix.** A tail call in such a delivery is sent one-way, so its failure is an ordinary dead letter. Otherwise the commit stores a row for the promise, and its rejection leaves a letter of the router.
 
-**Test.** `known/tail_call_drops_one_way_failure`, also with `--promise` or `--handler`. All are expected failures.
+**Cost.** That row, and one more lookup for each result that nobody holds. Every rejection counts, also that of a dropped resolver, an upgrade or a termination.
+
+**Option not taken.** Keeping the whole message would allow a redelivery, but that would repeat a method that has committed. Its counts could also keep the object alive that holds the resolver.
+
+**Limit.** A resolver that was taken before this fix has no row. One that is lost with another shard leaves its row, and no letter. Both are known only from reading the code.
+
+**Tests.** `failed_tail_call_of_a_one_way_message_is_a_dead_letter_of_its_callee`, `rejected_result_of_a_one_way_message_is_a_dead_letter_that_is_not_redelivered`,
+and `known/tail_call_drops_one_way_failure`, also with `--promise` or `--handler`.

@@ -7,6 +7,9 @@
 **Cause.** A node that cannot reach the shard sends a route reset every 3 s, and `_rewind_queue` clears `ack_deadline` for each. The first timeout of 2 s fits between two resets.
 `handle_stream_loss` then doubles it to 4 s, so it never expires again.
 
-**Open.** No fix was attempted. A reset could leave the deadline running. The Rust client was not tested.
+**Fix.** A reset leaves the deadline running, and a timeout that follows a reset does not double the next one. By reading, the Rust client does not have this bug: it leaves a node at
+a reset that names no leader, or at repeated ones.
 
-**Test.** `known/route_resets_hold_python_client`, an expected failure.
+**Cost.** An election of over 2 s can make the client change nodes.
+
+**Tests.** `test_route_resets_neither_restart_nor_double_the_ack_timeout` and `known/route_resets_hold_python_client`.

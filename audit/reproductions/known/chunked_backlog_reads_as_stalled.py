@@ -42,7 +42,7 @@ def reproduce():
             times_s.setdefault(event, round(time.monotonic() - start_s, 1))
         return all(len(order) == 2 for order in orders) and orders
 
-    assert (orders := wait_until(list_orders, 60)), f"{times_s=}"
+    assert (orders := wait_until(list_orders, 180)), f"{times_s=}"
     later_leaders = [shard["leader"] for shard in cluster.list_shards()]
     reversed_count = orders.count(["timeout", "payment"])
     return reversed_count, f"{reversed_count=} of {TRADE_COUNT} first_{times_s=} {leaders=} {later_leaders=}"

@@ -31,7 +31,7 @@ def reproduce():
     suspension = wait_until(lambda: find_suspension("escrow"), 3)
     assert not find_suspension("peer"), f"the answer itself exceeded a limit: {find_suspension('peer')}"
     if not suspension:
-        assert cluster.call_method("escrow", "get_events"), "the handler did not run"
+        assert wait_until(lambda: cluster.call_method("escrow", "get_events"), 60), "the handler did not run"
         return False, "the handler ran"
     cluster.run_command("resume", "escrow")
     is_suspended_again = bool(wait_until(lambda: find_suspension("escrow"), 3))

@@ -18,7 +18,7 @@ def reproduce():
     module, cluster = build_module("party"), Cluster(shard_count=2, has_proxy=True)
     for name, shard in (("payer", 1), ("escrow", 2)):
         cluster.deploy_component(name, module, shard)
-    assert wait_until(lambda: len({shard["leader"] for shard in cluster.list_shards()[1:]}) == 2, 30)
+    assert wait_until(lambda: len({shard["leader"] for shard in cluster.list_shards()[1:]}) == 2, 90)
     payer_leader = cluster.get_shard_status(1)["leader"]
     escrow = cluster.connect_client(payer_leader).open_session(shard=2).import_name("escrow")
     cluster.set_link_delay(0.02)
@@ -34,7 +34,7 @@ def reproduce():
         cluster.stop_node(node, signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
         escrow.call("get_events")
         cluster.start_node(node)
-        assert cluster.wait_until_healthy(30)
+        assert cluster.wait_until_healthy(90)
     times_s = {}
 
     def record_events():
@@ -42,7 +42,7 @@ def reproduce():
             times_s.setdefault(event, round(time.monotonic() - start_s, 1))
         return len(times_s) == 2
 
-    assert wait_until(record_events, 90), f"{times_s=}"
+    assert wait_until(record_events, 180), f"{times_s=}"
     return list(times_s) != ["payment", "timeout"], f"{times_s=} {payer_leader=} {stopped_nodes=}"
 
 

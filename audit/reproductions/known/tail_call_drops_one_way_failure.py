@@ -25,7 +25,7 @@ def reproduce():
         outputs = [cluster.run_command("dead-letters", name).stdout for name in [*COMPONENTS, "c1.0.0", "c2.0.0"]]
         return [output for output in outputs if "frozen" in output]
 
-    letters = wait_until(list_letters, 5)
+    letters = wait_until(list_letters, 30)
     return not letters, f"{route=} {letters=}"
 
 

@@ -99,3 +99,15 @@ def test_message_to_a_promise_is_sent_after_every_earlier_command_and_before_eve
     dispatcher = create_dispatcher([1, 1, 1, SpecialLane.SESSION, 2])
     attempts = [attempt for _ in range(3) for attempt in take_attempts(dispatcher, 0)]
     assert [sequence for _, sequence in attempts] == [1, 2, 3, 4, 5]
+
+
+def test_route_resets_neither_restart_nor_double_the_ack_timeout():
+    dispatcher = create_dispatcher([1])
+    for start_time in (0, 2):
+        take_attempts(dispatcher, start_time)
+        reset = ServerFrame(route_updates=[{"shard": 1, "is_reset": True}])
+        dispatcher.handle_frame(reset, start_time + 1)
+        assert take_attempts(dispatcher, start_time + 1.5)
+        assert not dispatcher.is_stalled(start_time + 1.9)
+        assert dispatcher.is_stalled(start_time + 2)
+        dispatcher.handle_stream_loss(start_time + 2)

@@ -73,8 +73,8 @@ pub enum Syscall {
         arguments: Value,
         reply: ReplyMode,
     },
-    /// Defers the current call's result. Returns `Name`, a resolver. For a one-way message it
-    /// belongs to a promise that nobody watches.
+    /// Defers the current call's result. Returns `Name`, a resolver. For a one-way message, its
+    /// rejection leaves a dead letter.
     TakeResolver,
     /// Returns `Promise`.
     CreatePromise,

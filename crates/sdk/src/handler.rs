@@ -7,6 +7,7 @@ use vatwork_abi::{
     self as abi, LocalName, NameKind, Record, Syscall,
     codec::{Slot, decode_value},
     layout::TypeIndex,
+    limits::MAX_TEXT_BYTES,
 };
 
 use crate::{
@@ -17,7 +18,10 @@ use crate::{
     name::Name,
     object::find_borrowed_object,
     record::encode_record,
-    runtime::host::{invoke_syscall, request_flag, request_name},
+    runtime::{
+        dispatch::decode_untrusted_value,
+        host::{invoke_syscall, request_flag, request_name},
+    },
 };
 
 /// A handler's name and context, ready to be attached to a source of `Input`.
@@ -107,8 +111,14 @@ pub trait HandlerInput: Sized {
 
 /// A value of the wrong type is another component's fault, so it must not trap this one.
 fn decode_outcome<T: Data>(outcome: abi::Outcome) -> Outcome<T> {
-    decode_value(&outcome?).map_err(|error| {
-        Rejection::new(Reason::InvalidResult { message: error.to_string() }, Vec::new())
+    let value = outcome?;
+    decode_untrusted_value(|| {
+        decode_value(&value).map_err(|error| {
+            // The error can quote the value, and the handler may store or log it.
+            let mut message = error.to_string();
+            message.truncate(message.floor_char_boundary(MAX_TEXT_BYTES));
+            Rejection::new(Reason::InvalidResult { message }, Vec::new())
+        })
     })
 }
 

@@ -4,7 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{
-    self as abi, INVALID_RESULT_PREFIX, Incarnation, NameKind, Syscall, codec::decode_value,
+    self as abi, INVALID_RESULT_PREFIX, Incarnation, NameKind, Syscall,
+    codec::decode_value,
+    limits::{MAX_BODY_BYTES, MAX_CAUSE_COUNT, MAX_TEXT_BYTES},
 };
 
 use crate::{
@@ -14,6 +16,11 @@ use crate::{
     record::encode,
     runtime::host::request_flag,
 };
+
+/// The 2 MiB of a syscall, less what its other causes and fields can take.
+const MAX_TOTAL_ERROR_BYTES: usize = 2 * MAX_BODY_BYTES - (MAX_CAUSE_COUNT + 1) * MAX_TEXT_BYTES;
+/// An upper bound of the encoding of a name.
+const MAX_SLOT_BYTES: usize = 24;
 
 /// How a promise settled.
 pub type Outcome<T> = Result<T, Rejection>;
@@ -171,8 +178,28 @@ impl Data for Rejection {
     }
 
     fn into_error(self) -> Error {
-        let causes = self.get_chain().iter().cloned().map(abi::Reason::from);
-        Error::new(&"a dependency was rejected", causes.collect())
+        let mut causes = Vec::from_iter(self.get_chain().iter().cloned().map(abi::Reason::from));
+        omit_oversized_errors(&mut causes);
+        Error::new(&"a dependency was rejected", causes)
+    }
+}
+
+/// Replaces the largest application errors by a text until `causes` fit in a syscall. Another component
+/// chose them, so they must not trap this one.
+fn omit_oversized_errors(causes: &mut [abi::Reason]) {
+    let mut errors = Vec::from_iter(causes.iter_mut().filter_map(|cause| match cause {
+        abi::Reason::Failed { error } => Some(error),
+        _ => None,
+    }));
+    let get_size = |error: &abi::Value| error.body.len() + MAX_SLOT_BYTES * error.slots.len();
+    while errors.iter().map(|error| get_size(error)).sum::<usize>() > MAX_TOTAL_ERROR_BYTES
+        && let Some(error) = errors.iter_mut().max_by_key(|error| get_size(error))
+    {
+        // The prefix says that the outcome is unknown.
+        let text = decode_value::<&str>(error).unwrap_or_default();
+        let prefix = text.starts_with(INVALID_RESULT_PREFIX).then_some(INVALID_RESULT_PREFIX);
+        let (prefix, byte_count) = (prefix.unwrap_or_default(), error.body.len());
+        **error = encode(&format!("{prefix}omitted an error of byte_count={byte_count}"));
     }
 }
 

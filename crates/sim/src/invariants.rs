@@ -64,7 +64,7 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
     row_counts.retain(|&table, row_count| match table {
         "layouts" => *row_count > manifest_count,
         "epoch_fences" => *row_count > shard_count * shard_count,
-        "compared_peers" => *row_count > shard_count,
+        "compared_peers" | "backlog_wait_end" => *row_count > shard_count,
         // Its removal takes longer than the simulation waits.
         "unreported_letters" => *row_count > shard_count,
         // The ancestry in an exit record, and its charge to each ancestor.

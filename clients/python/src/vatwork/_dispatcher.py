@@ -216,6 +216,8 @@ class RequestQueue:
     fetch_time: float = math.inf
     ack_deadline: float = math.inf
     ack_timeout_s: float = MIN_ACK_TIMEOUT_S
+    has_route_reset: bool = False
+    """The current node has reset the route since the last response, so its link is not slow."""
 
     def add_submission(self, submission: Submission) -> None:
         if submission.lane not in self.lanes:
@@ -298,13 +300,17 @@ class Dispatcher:
         reset_shards = {update.shard for update in frame.route_updates if update.is_reset}
         for (shard, _), queue in self._queues.items():
             if shard in reset_shards:
+                # A node that cannot reach the shard repeats its reset, which is no progress.
+                ack_deadline = queue.ack_deadline
                 self._rewind_queue(queue, now, now + RESET_DELAY_S)
+                queue.ack_deadline, queue.has_route_reset = ack_deadline, True
 
     def handle_stream_loss(self, now: float) -> None:
         for queue in self._queues.values():
-            if queue.ack_deadline <= now:
+            if queue.ack_deadline <= now and not queue.has_route_reset:
                 queue.ack_timeout_s = min(2 * queue.ack_timeout_s, MAX_ACK_TIMEOUT_S)
             self._rewind_queue(queue, now, now)
+            queue.ack_deadline, queue.has_route_reset = math.inf, False
 
     def fail_submissions(self, error: errors.VatworkError) -> None:
         for queue in self._queues.values():
@@ -325,7 +331,7 @@ class Dispatcher:
         self._queues_by_request_id[request_id] = (queue, submission)
         lane.unacknowledged[request_id] = submission
         queue.in_flight_count += 1
-        if queue.in_flight_count == 1:
+        if queue.ack_deadline == math.inf:
             queue.restart_ack_timeout(now)
         if submission.permit:
             submission.permit.report_attempt(now)
@@ -378,7 +384,7 @@ class Dispatcher:
         queue.in_flight_count -= lane is not None
         if permit:
             permit.release(is_answered=response_kind != "accepted")
-        queue.ack_timeout_s = MIN_ACK_TIMEOUT_S
+        queue.ack_timeout_s, queue.has_route_reset = MIN_ACK_TIMEOUT_S, False
         queue.restart_ack_timeout(now)
         if response_kind == "accepted":
             submission.request = create_fetch(submission.request, response.accepted.fingerprint)

@@ -118,6 +118,7 @@ fn get_item_bytes(item: &Item) -> u64 {
 
 impl Kernel {
     pub(super) fn load_flows(&mut self) {
+        self.load_backlog_wait_end();
         for key @ FlowKey(sender, peer, destination) in self.store.load_table() {
             let items = self.store.get(key).expect("flow was just loaded").items.clone();
             let (flow, item_count) = (Flow { sender, peer, destination }, items.end - items.start);
@@ -293,6 +294,7 @@ impl Kernel {
             {
                 moved_bytes += self.move_queued_item(flow);
             }
+            self.channels.reports.record_turn(peer, self.get_service_time_us());
             self.schedule_flow_turn(peer);
             if self.count_queued_items() <= remaining_count || !self.has_step_budget() {
                 break;

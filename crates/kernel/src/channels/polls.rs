@@ -124,7 +124,11 @@ impl Kernel {
 
     /// The timers that were due before this service time need no further poll.
     pub(crate) fn get_polled_end_us(&self) -> u64 {
-        let expired_end_us = (self.get_service_time_us() + 1).saturating_sub(POLL_TIMEOUT_US);
+        let now_us = self.get_service_time_us();
+        let expired_end_us = match now_us < self.channels.reports.inherited_wait_end_us {
+            true => 0,
+            false => (now_us + 1).saturating_sub(POLL_TIMEOUT_US),
+        };
         match self.iter_peers().next() {
             Some(_) => self.channels.polls.polled_end_us.max(expired_end_us),
             None => u64::MAX,
@@ -179,9 +183,10 @@ impl Kernel {
         let polls = &self.channels.polls;
         let expiry_time_us = polls.current.as_ref().map(|poll| poll.expiry_time_us);
         let has_queries = polls.current.is_some() || !polls.unresponsive_peers.is_empty();
+        let wait_end_us = self.channels.reports.inherited_wait_end_us;
         let wake_times_us = [
             expiry_time_us.or(polls.find_start_time_us()),
-            first_time_us.map(|time_us| time_us + POLL_TIMEOUT_US),
+            first_time_us.map(|time_us| wait_end_us.max(time_us + POLL_TIMEOUT_US)),
             has_queries.then_some(polls.resend_time_us),
         ];
         let wake_time_us = wake_times_us.into_iter().flatten().min();

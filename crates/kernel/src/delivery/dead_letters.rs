@@ -11,6 +11,7 @@ use vatwork_abi::{
 };
 use vatwork_types::{TokenId, inspect::DeadLetter};
 
+use super::one_way_results::COMMITTED_TARGET;
 use crate::{
     Kernel,
     identity::{HolderId, Identity, Message, Sender},
@@ -117,6 +118,14 @@ impl Kernel {
         let own_id = component.to_component(self.shard);
         let (is_recipient, parent) =
             match &letter.ok_or(ServiceError::UnknownDeadLetter { sequence })?.event {
+                Event::Message(message) if message.target == COMMITTED_TARGET => {
+                    let message = format!(
+                        "method={:?} has committed, and only its deferred result failed: discard \
+                         the dead letter, and send a new message if it is safe to repeat",
+                        message.method
+                    );
+                    return Err(ServiceError::StartFailed { message });
+                }
                 Event::Message(message) => {
                     let Message { target, sender, .. } = **message;
                     let is_spawn = message.method == SPAWN

@@ -6,6 +6,7 @@ pub mod held_results;
 mod inbox;
 pub mod kernel_errors;
 mod letter_reports;
+pub mod one_way_results;
 pub mod proof_order;
 pub mod routing;
 
@@ -30,6 +31,8 @@ use crate::{
 
 const DELIVERY_COST_NS: u64 = 3000;
 const FUEL_PER_NS: u64 = 2;
+/// Begins the message of the `InvalidArguments` that the engine makes of a trap during decoding.
+const DECODING_LIMIT_PREFIX: &str = "decoding the arguments exceeded a limit";
 pub const SETTLEMENT_BUDGET_NS: u64 = 200_000;
 
 /// What a delivery's result is used for.
@@ -127,8 +130,10 @@ impl Kernel {
                     return;
                 }
                 let max_bytes = self.config.execution_limits.memory_bytes;
-                let event =
-                    self.open_scope(&mut transaction).import_notification(watcher, max_bytes);
+                let is_undecodable =
+                    self.executions.undecodable_watchers.contains(&(component, watcher));
+                let mut scope = self.open_scope(&mut transaction);
+                let event = scope.import_notification(watcher, max_bytes, is_undecodable);
                 event.map(|event| transaction.encode_delivery(&event))
             }
         };
@@ -262,6 +267,9 @@ impl Kernel {
         trap_policy: TrapPolicy,
         result: Result<Transaction, Rejection<Identity>>,
     ) {
+        if self.repeat_undecodable_notification(component, lane, result.as_ref().err()) {
+            return;
+        }
         match self.store.peek_event(component, lane) {
             Event::Message(message) => {
                 self.statistics.message_count += 1;
@@ -280,6 +288,11 @@ impl Kernel {
                 if let Event::Notification { .. } = event {
                     self.grant_retry_permit(&transaction);
                 }
+                if let Event::Message(message) = &event
+                    && let Some(promise) = transaction.one_way_result
+                {
+                    self.await_one_way_result(component, message, promise);
+                }
                 self.commit_transaction(transaction);
                 return self.release_event(component, event);
             }
@@ -293,6 +306,28 @@ impl Kernel {
             }
         }
         self.reject_event(component, lane, rejection);
+    }
+
+    /// Returns whether the head of `lane` stays there, to be delivered once more without its value. A join is
+    /// not repeated, because it is unknown which of its values exceeded the limit.
+    fn repeat_undecodable_notification(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        rejection: Option<&Rejection<Identity>>,
+    ) -> bool {
+        let Event::Notification { watcher, .. } = *self.store.peek_event(component, lane) else {
+            return false;
+        };
+        let watchers = &mut self.executions.undecodable_watchers;
+        !watchers.remove(&(component, watcher))
+            && matches!(rejection, Some(Rejection { reason: Reason::InvalidArguments { message }, .. })
+                if message.starts_with(DECODING_LIMIT_PREFIX))
+            && self
+                .store
+                .get(WatcherKey(component, watcher))
+                .is_some_and(|row| row.subscriptions.len() == 1)
+            && watchers.insert((component, watcher))
     }
 
     pub(crate) fn count_trap(&mut self, component: HolderId) {

@@ -126,7 +126,10 @@ impl Kernel {
         let outcome = self.review_upgrade_marker(promise, outcome);
         let decider = self.get_current_decider();
         let row = self.store.get_mut(PromiseKey(promise)).filter(|row| row.outcome.is_none());
-        let Some(row) = row else { return self.release_outcome(&outcome) };
+        let Some(row) = row else {
+            self.settle_one_way_result(promise, &outcome);
+            return self.release_outcome(&outcome);
+        };
         (row.outcome, row.wait_state) = (Some(outcome), None);
         row.record_decider(decider);
         let (charge, contains_promise) = (row.get_charge(self.shard), row.contains_promise());

@@ -147,6 +147,9 @@ define_tables! {
     8 Lazy dead_letters: DeadLetterKey(component: HolderId, sequence: u64) => StoredDeadLetter;
     /// How many dead letters no leader has reported for long enough to be scraped. Never 0.
     171 Lazy unreported_letters: UnreportedLettersKey(unit: ()) => u64;
+    /// The one-way messages whose methods have deferred their results, by the promise of that result.
+    201 Lazy one_way_results: OneWayResultKey(promise: PromiseId)
+        => crate::delivery::one_way_results::OneWayResult;
     /// A copy of each failed handler's context, without counts. It outlasts the handler's watcher.
     135 Lazy dead_letter_contexts: DeadLetterContextKey(component: HolderId, sequence: u64) => vatwork_abi::Value<String>;
 
@@ -301,6 +304,8 @@ define_tables! {
     53 Lazy flow_items: FlowItemKey(
         sender: HolderId, peer: ShardId, destination: Destination, index: u64
     ) => Item;
+    /// The service time until which a timer may wait for the latest backlog that a peer has reported.
+    200 Lazy backlog_wait_end: BacklogWaitEndKey(unit: ()) => u64;
 
     /// The large bodies of messages, outcomes and results. They belong to no single holder.
     56 Lazy bodies: BodyKey(body: BodyId) => StoredBody;

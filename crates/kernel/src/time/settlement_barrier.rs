@@ -141,6 +141,12 @@ impl Kernel {
         }
     }
 
+    /// Whether a due timer of any component is held, or waits for a poll.
+    pub(crate) fn has_waiting_timers(&self) -> bool {
+        !self.alarms.settlement_barrier.held_timers.is_empty()
+            || self.get_first_unpolled_time_us().is_some()
+    }
+
     fn hold_due_timers(&mut self, component: HolderId) {
         for (alarm, is_polled) in self.read_due_timers(component) {
             let key = (component, is_polled);
@@ -183,15 +189,16 @@ impl Kernel {
         {
             self.hold_due_timers(component);
         }
+        let now_us = self.get_service_time_us();
         let timers = self.alarms.settlement_barrier.held_timers.get_mut(&component);
         let Some(timer) = timers.and_then(VecDeque::front_mut) else {
             return self.finish_held_timers(component);
         };
         let HeldTimer { alarm, arrival_end, report_end, .. } = *timer;
         let reports = &mut self.channels.reports;
-        if let Some(time) = reports.find_stall_time(component, report_end, self.now.monotonic) {
+        if let Some(time_us) = reports.find_stall_time(component, report_end, now_us) {
             timer.origin_end = None;
-            return TaskState::IdleUntil(time);
+            return TaskState::IdleUntil(self.clock.to_monotonic(time_us));
         }
         let origin_end = *timer.origin_end.get_or_insert_with(|| self.settlements.seal_origins());
         if let Some(peer) = self.deferred.find_sending_peer(component, arrival_end) {

@@ -2,7 +2,8 @@
 
 use serde::Serialize;
 use vatwork_abi::{
-    Completion, Event, Failure, LocalName, Reason, Record, Rejection, SchemaOwner, Value,
+    Completion, Event, Failure, INVALID_RESULT_PREFIX, LocalName, Reason, Record, Rejection,
+    SchemaOwner, Value,
 };
 
 use super::{
@@ -10,7 +11,7 @@ use super::{
     preservation::ElementAccess,
 };
 use crate::{
-    delivery::{Purpose, dead_letters::truncate_text},
+    delivery::{Purpose, dead_letters::truncate_text, routing::create_failure},
     identity::{Identity, Message, map_outcome, map_value},
     names::{get_lifetime, get_root_name},
     promises::{get_outcome_bytes, watchers::extend_retry_chain},
@@ -102,11 +103,13 @@ impl Scope<'_> {
         Ok(input)
     }
 
-    /// Translates a due watcher. Its outcomes must fit in `max_bytes`.
+    /// Translates a due watcher. Its outcomes must fit in `max_bytes`. With `is_undecodable`, the guest gets
+    /// `InvalidResult` instead of each value.
     pub fn import_notification(
         &mut self,
         name: LocalName,
         max_bytes: usize,
+        is_undecodable: bool,
     ) -> Result<Event, Reason<Identity>> {
         let watcher = self.store.get(WatcherKey(self.holder, name)).cloned();
         let watcher = watcher.expect("watcher is not cancelled");
@@ -121,6 +124,10 @@ impl Scope<'_> {
             let promise = self.store.get_promise(subscription.promise);
             self.transaction.retry = self.transaction.retry.max(extend_retry_chain(promise));
             let mut outcome = promise.outcome.clone().expect("watched promise is settled");
+            if is_undecodable && outcome.is_ok() {
+                let text = format!("{INVALID_RESULT_PREFIX}decoding the value exceeded a limit");
+                outcome = Err(create_failure(&text));
+            }
             self.transaction.has_upgrade_rejection |=
                 matches!(outcome, Err(Rejection { reason: Reason::Upgraded { .. }, .. }));
             total_bytes += get_outcome_bytes(&outcome);

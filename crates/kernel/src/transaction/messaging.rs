@@ -40,6 +40,10 @@ impl Scope<'_> {
                 (Some(resolver), SyscallResult::Name(name))
             }
             ReplyMode::Forward { resolver } => match self.export_resolver(resolver)? {
+                Some(resolver) if self.transaction.one_way_result == Some(resolver.promise) => {
+                    self.transaction.one_way_result = None;
+                    (None, SyscallResult::Done)
+                }
                 Some(resolver) if callee == Some(sender) => (Some(resolver), SyscallResult::Done),
                 Some(resolver) => (Some(resolver.into_forwarded()), SyscallResult::Done),
                 None => (None, SyscallResult::Stale),
@@ -103,7 +107,11 @@ impl Scope<'_> {
         let resolver = match self.transaction.reply {
             Reply::Taken(name) => return name,
             Reply::Pending(resolver) => resolver,
-            Reply::NotExpected => self.allocate_resolver(ResolverRole::Call),
+            Reply::NotExpected => {
+                let resolver = self.allocate_resolver(ResolverRole::Call);
+                self.transaction.one_way_result = Some(resolver.promise);
+                resolver
+            }
         };
         let name = self.import_resolver(Some(resolver));
         self.transaction.reply = Reply::Taken(name);

@@ -193,6 +193,8 @@ pub struct Transaction {
     /// The delivery handles an upgrade's rejection, so its timers inherit `retry` too.
     has_upgrade_rejection: bool,
     reply: Reply,
+    /// The promise of the resolver that a delivery without a caller has taken, and not used for a tail call.
+    pub one_way_result: Option<PromiseId>,
     /// The delivered message is from the component itself.
     is_own_message: bool,
     /// The first `start` has yet to write the root object.
@@ -227,6 +229,7 @@ impl Transaction {
             retry: RetryChain::default(),
             has_upgrade_rejection: false,
             reply: Reply::NotExpected,
+            one_way_result: None,
             is_own_message: false,
             is_root_unwritten: false,
             changes,

@@ -78,3 +78,93 @@ fn new_leader_counts_a_letter_until_one_leader_has_reported_it_for_two_minutes()
     }
     client.audit_state();
 }
+
+/// Its `call_many` makes a tail call, or with `follows` settles its result as the call's promise does.
+fn spawn_router(client: &mut Client) -> Spawned {
+    let run_event = |guest: &mut Guest, event: Event| match event {
+        Event::Message { method, arguments, .. } if method == "call_many" => {
+            let (Slot(target), method, follows): (Slot, String, bool) = from_value(&arguments);
+            let resolver = guest.obtain_name(Syscall::TakeResolver)?;
+            let reply = if follows { ReplyMode::Promise } else { ReplyMode::Forward { resolver } };
+            let send = Syscall::Send { target, method, arguments: Value::null(), reply };
+            if let SyscallResult::Name(promise) = guest.run_syscall(send)? {
+                let resolution = Resolution::Follow { promise };
+                guest.run_syscall(Syscall::Resolve { resolver, resolution })?;
+            }
+            Ok(Completion::Return(Value::null()))
+        }
+        Event::Message { method, arguments, .. } if method == "flood" => {
+            let (target, method) = (guest.root, "call_many".into());
+            guest.run_syscall(Syscall::Send {
+                target,
+                method,
+                arguments,
+                reply: ReplyMode::OneWay,
+            })?;
+            Ok(Completion::Return(Value::null()))
+        }
+        event => run_service(guest, event),
+    };
+    let module = client.engine.register_module(create_service_manifest(1), run_event);
+    from_value(&client.try_spawn(1, module, ()).unwrap())
+}
+
+#[test]
+fn failed_tail_call_of_a_one_way_message_is_a_dead_letter_of_its_callee() {
+    let mut client = Client::new(2);
+    let (router, ledger) = (spawn_router(&mut client), client.spawn_service(2));
+    client.call_method::<()>(router.root, "flood", (ledger.root, "fail", false));
+    client.run_until_idle();
+    assert_eq!(client.list_dead_letters(ledger.root).len(), 1);
+    assert_eq!(client.list_dead_letters(router.root).len(), 0);
+    client.audit_state();
+}
+
+#[test]
+fn rejected_result_of_a_one_way_message_is_a_dead_letter_that_is_not_redelivered() {
+    let mut client = Client::new(2);
+    let (router, ledger) = (spawn_router(&mut client), client.spawn_service(2));
+    client.broken_links.insert((2, 1));
+    for method in ["echo", "fail"] {
+        client.call_method::<()>(router.root, "flood", (ledger.root, method, true));
+    }
+    client.run_for(Duration::from_millis(100));
+    client.restart_leader(1);
+    client.broken_links.clear();
+    client.run_until_idle();
+    let letters = client.list_dead_letters(router.root);
+    let [DeadLetter { sequence, entry_point, cause, .. }] = &letters[..] else {
+        panic!("expected one letter, not {letters:?}");
+    };
+    assert!(entry_point == "call_many" && cause.contains("refused"), "{letters:?}");
+    client.audit_state();
+    let arguments = || DeadLetterArguments { sequence: *sequence };
+    client.try_call(router.admin, REDELIVER_DEAD_LETTER, arguments()).unwrap_err();
+    client.try_call(router.admin, DISCARD_DEAD_LETTER, arguments()).unwrap();
+    client.audit_state();
+}
+
+#[test]
+fn undecodable_value_reaches_its_handler_as_an_invalid_result() {
+    let (mut client, is_outcome_unknown) = (Client::new(1), Rc::new(Cell::new(false)));
+    let flag = is_outcome_unknown.clone();
+    let run_event = move |guest: &mut Guest, event: Event| match event {
+        Event::Notification { outcomes, .. } => match &outcomes[0] {
+            Ok(_) => Ok(Completion::InvalidArguments {
+                message: "decoding the arguments exceeded a limit: fuel".into(),
+            }),
+            Err(rejection) => {
+                flag.set(rejection.reason.is_outcome_unknown());
+                Ok(Completion::Return(Value::null()))
+            }
+        },
+        event => run_service(guest, event),
+    };
+    let module = client.engine.register_module(create_service_manifest(1), run_event);
+    let Spawned { root, .. } = from_value(&client.try_spawn(1, module, ()).unwrap());
+    let calls = Calls { target: root, method: "echo".into(), count: 1, retry_count: 0 };
+    client.call_method::<()>(root, "call_many", calls);
+    client.run_until_idle();
+    assert!(is_outcome_unknown.get() && client.list_dead_letters(root).is_empty());
+    client.audit_state();
+}

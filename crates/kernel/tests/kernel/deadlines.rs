@@ -1,6 +1,7 @@
 //! A timer runs after every event that its shard had saved for its component when it was due.
 
 mod causal_order;
+mod slow_backlogs;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 

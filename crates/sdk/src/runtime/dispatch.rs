@@ -75,6 +75,15 @@ pub(super) fn end_argument_decoding() {
     IS_DECODING_ARGUMENTS.set(false);
 }
 
+/// Runs `decode` on a watched promise's value. If that exceeds a limit, the kernel repeats the delivery
+/// with `InvalidResult`.
+pub(crate) fn decode_untrusted_value<T>(decode: impl FnOnce() -> T) -> T {
+    IS_DECODING_ARGUMENTS.set(true);
+    let value = decode();
+    end_argument_decoding();
+    value
+}
+
 pub fn decode_arguments<T: Serialize + DeserializeOwned>(arguments: &Value) -> DeliveryResult<T> {
     IS_DECODING_ARGUMENTS.set(true);
     // After an error the flag stays set, because reporting it can exceed a limit too.

@@ -203,6 +203,11 @@ impl Model {
             ServiceError::InvalidModule { .. } => ("refusal: invalid module", !is_valid_module),
             ServiceError::UnknownModule { .. } => ("refusal: unknown module", !is_valid_module),
             ServiceError::Incompatible { .. } => ("refusal: incompatible module", true),
+            // The letter of a rejected deferred result is never redelivered.
+            ServiceError::StartFailed { message: text } if text.contains("has committed") => (
+                "refusal: redelivery of a committed message",
+                matches!(message.kind, MessageKind::OtherAdminRequest),
+            ),
             ServiceError::StartFailed { .. } => {
                 let fails =
                     message.get_step().is_some_and(|step| step.failure_mode != FailureMode::Never);

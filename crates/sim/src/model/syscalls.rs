@@ -20,8 +20,18 @@ impl Model {
         syscalls: Vec<(Syscall, SyscallResult)>,
         result: Value,
     ) {
-        let mut taken_resolver = None;
-        for (syscall, result) in syscalls {
+        let (mut taken_resolver, is_one_way) = (None, reply.is_none());
+        for (mut syscall, result) in syscalls {
+            // The tail call of a delivery without a caller is a one-way message.
+            if let Syscall::Send { reply: mode, .. } = &mut syscall
+                && let ReplyMode::Forward { resolver } = *mode
+                && is_one_way
+                && taken_resolver == Some(resolver)
+                && let Some(promise) = self.check_staleness(component, resolver, &result)
+            {
+                self.resolve_promise(component, promise, Resolution::Fulfill(Value::null()));
+                *mode = ReplyMode::OneWay;
+            }
             let (Syscall::TakeResolver, &SyscallResult::Name(name)) = (&syscall, &result) else {
                 self.replay_syscall(component, syscall, result);
                 continue;

@@ -1,0 +1,65 @@
+//! Turns the rejection of a one-way message's deferred result into a dead letter.
+//!
+//! The method has committed, so the letter cannot be redelivered. It has no target and no arguments, whose
+//! counts could keep the result's own resolver alive.
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::Outcome;
+use vatwork_types::TraceId;
+
+use super::routing::create_plain_value;
+use crate::{
+    Kernel,
+    identity::{HolderId, Identity, Message, PromiseId, Sender},
+    storage::{rows::Event, schema::OneWayResultKey},
+};
+
+/// The target of such a letter's message.
+pub const COMMITTED_TARGET: Identity = Identity::StaleResolver;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OneWayResult {
+    /// The component that received the message.
+    component: HolderId,
+    sender: Sender,
+    method: String,
+    trace: TraceId,
+}
+
+impl Kernel {
+    /// `promise` is the result of the one-way `message` to `component`, and has no record.
+    pub(super) fn await_one_way_result(
+        &mut self,
+        component: HolderId,
+        message: &Message,
+        promise: PromiseId,
+    ) {
+        let Message { sender, trace, .. } = *message;
+        let row = OneWayResult { component, sender, method: message.method.clone(), trace };
+        self.store.insert(OneWayResultKey(promise), row);
+    }
+
+    /// Does nothing unless `promise` is the result of a one-way message.
+    pub(crate) fn settle_one_way_result(
+        &mut self,
+        promise: PromiseId,
+        outcome: &Outcome<Identity>,
+    ) {
+        if promise.shard != self.shard || self.store.get(OneWayResultKey(promise)).is_none() {
+            return;
+        }
+        let row = self.store.remove(OneWayResultKey(promise)).expect("row was just read");
+        let (OneWayResult { component, sender, method, trace }, Err(rejection)) = (row, outcome)
+        else {
+            return;
+        };
+        let arguments = create_plain_value(&format!(
+            "not kept: the message of sender={sender} ran, and its deferred result was rejected"
+        ));
+        // The sender may be a session that has ended, so `component` is charged for the letter.
+        let owner = Sender { shard: self.shard, holder: component };
+        let message = Message::new(owner, COMMITTED_TARGET, method, arguments, trace);
+        let reason = rejection.causes.last().unwrap_or(&rejection.reason);
+        self.record_dead_letter(component, Event::Message(Box::new(message)), reason);
+    }
+}
