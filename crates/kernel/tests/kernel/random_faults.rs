@@ -175,7 +175,8 @@ impl Simulation {
         live_indexes
             .iter()
             .for_each(|index| self.client.call_method(self.components[*index].admin, RESUME, ()));
-        self.client.run_until_idle();
+        // An incomplete join holds a proof for up to 10 s.
+        self.client.run_until_idle_for(Duration::from_secs(10));
         self.client.audit_state();
         for shard in 1..=SHARD_COUNT {
             let statistics = self.client.get_statistics(shard);

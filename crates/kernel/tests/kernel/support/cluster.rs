@@ -242,8 +242,13 @@ impl Cluster {
 
     /// Runs until nothing is due within 5 seconds.
     pub fn run_until_idle(&mut self) {
+        self.run_until_idle_for(Duration::from_secs(5));
+    }
+
+    /// Runs until nothing is due within `idle_duration`.
+    pub fn run_until_idle_for(&mut self, idle_duration: Duration) {
         self.run_until(|cluster| {
-            let idle_end = cluster.now.monotonic + Duration::from_secs(5);
+            let idle_end = cluster.now.monotonic + idle_duration;
             let mut deadlines =
                 cluster.shards.values().filter_map(|shard| shard.kernel.get_work_deadline());
             cluster.frames.is_empty() && deadlines.all(|deadline| deadline > idle_end)
