@@ -20,7 +20,8 @@ A model found two more cases by reading the code. Such a backup can also hold a 
 cluster `rollback` cancels its key in every unrecorded target with queued events (`operator/rollback_after_restore_skips_queue`, in which
 a message stands for the upgrade). And the Rust client's `upgrade` with `expected_incarnation` counted as a rollout's, so it now sends a
 random key. A session that calls `Admin` itself with that option and no key sends the same bytes as a rollout of release 0.2, so no node can
-tell them apart.
+tell them apart. That case is open, and a model confirmed it on real processes: of seven such upgrades, the rollback undid the one in the
+next batch. `operator/rollback_of_other_rollout --admin` is expected to fail.
 
 A target that another command upgraded to the same module now counts as skipped. The test
 `components_that_changed_after_planning_are_not_upgraded_again` expected it to count as upgraded, which was this bug.

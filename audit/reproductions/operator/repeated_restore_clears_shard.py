@@ -5,6 +5,8 @@ operator adds a shard, a client makes keyed calls from a session in it, and the 
 still hold, and later messages from that shard must arrive.
 With `--spawn` a component spawns into the added shard instead. The control adds the shard after the repetition, as does
 an operator whose first `add-shard` is refused.
+With `--concurrent` two simultaneous runs both add the one shard that the target lacks. One fails, the other is killed in its
+final steps, and the session is in the highest shard, which is surplus. That variant's control starts one run.
 """
 
 import json
@@ -17,6 +19,7 @@ from support import create_root_reference as root
 from vatwork import Client
 
 ENTRIES = [f"payment {index}" for index in range(10)]
+IS_CONCURRENT = "--concurrent" in sys.argv
 
 
 def interrupt_final_steps(target, archive):
@@ -40,18 +43,38 @@ def interrupt_final_steps(target, archive):
     assert wait_until(lambda: "a restore is unfinished" in target.run_command("cluster", "status").stdout, 60)
 
 
-def run_scenario():
-    module, _ = build_agent()
-    original = Cluster(node_count=1, shard_count=1)
-    module_hash = original.query_json("deploy", "ledger", module)["module"]
-    for _ in range(15):
-        original.call_method("ledger", "store_blobs", count=2000, byte_count=3000)
-    archive = original.root / "cluster.backup"
-    original.query_json("backup", archive, "--rate", 500)
-    original.stop_nodes()
+def interrupt_concurrent_restores(target, archive):
+    # While a node is down no shard can be added, so each run lists the shards before the other adds one.
+    target.stop_nodes([3])
+    time.sleep(10)
+    restores = [target.start_command("restore", archive, "--timeout", 300) for _ in range(1 if IS_CONTROL else 2)]
+    time.sleep(10)
+    for restore in restores:
+        restore.send_signal(signal.SIGSTOP)
+    target.start_node(3)
+    time.sleep(10)
 
-    target = Cluster(replica_count=1)
-    interrupt_final_steps(target, archive)
+    def advance_restores():
+        # The processes are stopped during each check, so that they cannot finish meanwhile.
+        for restore in restores:
+            restore.send_signal(signal.SIGCONT)
+            time.sleep(0.0005)
+            restore.send_signal(signal.SIGSTOP)
+        return "bind name" in target.run_command("audit").stdout and count_healthy_shards(target) >= 4
+
+    assert wait_until(advance_restores, 200, 0)
+    for restore in restores:
+        restore.kill()
+        print(f"stderr={restore.communicate()[1]!r}")
+    assert "restore a backup" not in target.run_command("audit").stdout, "missed trigger: the restore has finished"
+
+
+def count_healthy_shards(target):
+    return sum(row["shard"] > 0 and row["health"] == "healthy" for row in target.get_status()["shards"])
+
+
+def add_shard(target, archive):
+    """Returns the new shard, and whether the restore was repeated first."""
     addition = None if IS_CONTROL else target.run_command("cluster", "add-shard", "--json")
     is_finished = IS_CONTROL or "a restore is unfinished" in addition.stderr
     if is_finished:
@@ -59,6 +82,28 @@ def run_scenario():
         addition = target.run_command("cluster", "add-shard", "--json")
     assert addition.returncode == 0, addition.stderr
     (shard,) = json.loads(addition.stdout)["shards"]
+    return shard, is_finished
+
+
+def run_scenario():
+    module, _ = build_agent()
+    original = Cluster(node_count=1, shard_count=4 if IS_CONCURRENT else 1)
+    module_hash = original.query_json("deploy", "ledger", module, "--shard", 1)["module"]
+    for _ in range(0 if IS_CONCURRENT else 15):
+        original.call_method("ledger", "store_blobs", count=2000, byte_count=3000)
+    archive = original.root / "cluster.backup"
+    original.query_json("backup", archive, "--rate", 500)
+    original.stop_nodes()
+
+    target = Cluster(replica_count=3 if IS_CONCURRENT else 1)
+    if IS_CONCURRENT:
+        interrupt_concurrent_restores(target, archive)
+        print(target.run_command("cluster", "status").stdout)
+        shard, is_finished = target.get_status()["shards"][-1]["shard"], False
+        assert IS_CONTROL or shard == 5, "missed trigger: only one run added a shard"
+    else:
+        interrupt_final_steps(target, archive)
+        shard, is_finished = add_shard(target, archive)
     if "--spawn" in sys.argv:
         target.call_method("ledger", "spawn_children", spawner={"$ref": "spawner"}, module=module_hash, count=8)
         assert wait_until(lambda: target.get_counters("ledger").get("spawned", 0) >= 6, 90)
