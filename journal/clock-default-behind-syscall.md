@@ -1,0 +1,11 @@
+# An added collection hid a default that reads the time
+
+**Found by** a model acting as tester, on real processes.
+
+**Symptom.** The upgrade is accepted, and an idle record's deadline moves with each read.
+
+**Cause.** The synthetic record of `find_clock_default` has every part, so the collection's default makes a syscall and traps. The check concludes that a read stores the record. A record that lacks that part makes no syscall.
+
+**Open.** No fix was attempted.
+
+**Test.** `state/clock_default_hidden_by_syscall --sdk-0.2`, an expected failure.
