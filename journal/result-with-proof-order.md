@@ -21,6 +21,6 @@ A notification that has to wait joins a lane for its set of deciders and proofs.
 
 The first version stored the origin in every settled promise. The simulator's `broadcast` offence then took 43.0 ms with seed 2, against a limit of 41.9 ms. It had taken 40.7 ms against 41.3 ms.
 
-Only the first decider of a chain is known, which leaves [one case open](relayed-result-with-proof.md).
+This fix recorded only the first decider of a chain, which left [one case](relayed-result-with-proof.md).
 
 Tests: `proof_in_a_result_follows_its_components_result_with_a_proof_in_either_order_of_arrival`, `proof_in_a_result_follows_a_later_join_of_its_components_result_and_another_proof`, `known/proof_overtakes_result_with_proof`.

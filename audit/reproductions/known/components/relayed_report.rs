@@ -31,6 +31,10 @@ impl Party {
         self.report = Some(notifier.await_exit(seller).call());
     }
 
+    pub fn copy_report(&mut self, source: PartyRef) {
+        self.report = Some(source.get_report().call());
+    }
+
     pub fn get_report(&self) -> Promise<Termination> {
         self.report.unwrap()
     }

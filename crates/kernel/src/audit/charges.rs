@@ -42,7 +42,9 @@ fn compare_charges(shard: ShardId, reader: &dyn StateReader) -> Differences {
         }
     };
     let find_follower_charge = |subscriber| match subscriber {
-        Subscriber::Follower(resolver) => Some(get_follower_charge(resolver)),
+        Subscriber::Follower(resolver) | Subscriber::ComponentFollower(resolver, _) => {
+            Some(get_follower_charge(resolver))
+        }
         _ => None,
     };
     visit_rows(reader, |_: EventKey, event| {

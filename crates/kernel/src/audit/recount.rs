@@ -339,7 +339,9 @@ impl<'a> ShardAuditor<'a> {
         match subscriber {
             // Their subscriptions are counted with the watcher or the result.
             Subscriber::Watcher(..) | Subscriber::Command(..) => return,
-            Subscriber::Follower(resolver) => self.graph.add_resolver(resolver.promise),
+            Subscriber::Follower(resolver) | Subscriber::ComponentFollower(resolver, _) => {
+                self.graph.add_resolver(resolver.promise)
+            }
             Subscriber::Shard(_) => {}
         }
         self.add_root(Identity::Promise(promise));

@@ -14,7 +14,7 @@ use vatwork_types::ComponentId;
 use crate::{
     Kernel,
     identity::HolderId,
-    promises::origins::Origin,
+    promises::origins::{Followers, Origin},
     storage::{
         encode,
         rows::{Event, Lane},
@@ -31,6 +31,12 @@ pub enum Source {
     TerminatedDecider(ComponentId),
     /// Every later proof, and every later message of a component.
     AnyComponent,
+    /// Like `Decider`, for a component that has relayed the result. It accompanies `AnyComponent`.
+    Follower(ComponentId),
+    /// Like `TerminatedDecider`, for a component that has relayed the result. It accompanies `AnyComponent`.
+    TerminatedFollower(ComponentId),
+    /// The other sources may omit a follower. It accompanies `AnyComponent`.
+    UnknownFollower,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,12 +63,16 @@ impl HeldResults {
     }
 
     pub fn has_results(&self, component: HolderId) -> bool {
-        // `Source::AnyComponent` is the last variant.
+        // `Source::UnknownFollower` is the last variant.
         let last = self
             .entries
-            .range(..=(component, Source::AnyComponent, u64::MAX, Lane::Admin))
+            .range(..=(component, Source::UnknownFollower, u64::MAX, Lane::Admin))
             .next_back();
         last.is_some_and(|entry| entry.0 == component)
+    }
+
+    pub fn has_unknown_followers(&self, component: HolderId) -> bool {
+        self.iter_results(component, Source::UnknownFollower, u64::MAX).next().is_some()
     }
 
     /// The numbers and lanes of the results from `source` before `number_end`, oldest first.
@@ -91,16 +101,30 @@ pub fn list_sources(origins: &[Origin], proofs: &[ComponentId]) -> Vec<Source> {
             Ok(_) => Source::TerminatedDecider(decider),
             Err(_) => Source::Decider(decider),
         }));
-    sources.extend(origins.iter().any(|origin| origin.is_relayed).then_some(Source::AnyComponent));
+    for Origin { followers, .. } in origins {
+        sources.extend((*followers != Followers::None).then_some(Source::AnyComponent));
+        sources.extend((*followers == Followers::Unknown).then_some(Source::UnknownFollower));
+        sources.extend(followers.as_slice().iter().map(|follower| {
+            match proofs.binary_search(follower) {
+                Ok(_) => Source::TerminatedFollower(*follower),
+                Err(_) => Source::Follower(*follower),
+            }
+        }));
+    }
     Vec::from_iter(sources)
 }
 
 /// The sources of the results that precede an event with `proofs`.
 pub fn iter_preceding_sources(proofs: &[ComponentId]) -> impl Iterator<Item = Source> {
-    let deciders = proofs
-        .iter()
-        .flat_map(|proof| [Source::Decider(*proof), Source::TerminatedDecider(*proof)]);
-    deciders.chain([Source::AnyComponent])
+    iter_decider_sources(proofs).chain([Source::AnyComponent])
+}
+
+pub fn iter_decider_sources(proofs: &[ComponentId]) -> impl Iterator<Item = Source> {
+    proofs.iter().flat_map(|proof| [Source::Decider(*proof), Source::TerminatedDecider(*proof)])
+}
+
+pub fn iter_follower_sources(proofs: &[ComponentId]) -> impl Iterator<Item = Source> {
+    proofs.iter().flat_map(|proof| [Source::Follower(*proof), Source::TerminatedFollower(*proof)])
 }
 
 pub fn compute_held_lane(sources: &[Source], proofs: &[ComponentId]) -> Lane {
@@ -116,7 +140,7 @@ impl Kernel {
             let last_index = self.store.get(key.clone()).expect("lane is loaded").events.end - 1;
             let key = HeldResultKey(component, lane, last_index);
             *self.store.get_slot(key.clone()) =
-                Some(HeldResult { number: 0, sources: vec![Source::AnyComponent] });
+                Some(HeldResult { number: 0, sources: list_sources(&[Origin::UNKNOWN], &[]) });
             keys.push(key);
         }
         let results = &mut self.proof_order.held_results;

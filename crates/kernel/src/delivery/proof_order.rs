@@ -18,7 +18,9 @@ use std::{
 use rustc_hash::FxHashMap;
 use vatwork_types::ComponentId;
 
-use super::held_results::{HeldResults, Source, iter_preceding_sources};
+use super::held_results::{
+    HeldResults, Source, iter_decider_sources, iter_follower_sources, iter_preceding_sources,
+};
 use crate::{
     Kernel,
     identity::HolderId,
@@ -48,6 +50,10 @@ pub struct ProofOrder {
 /// Why one lane waits for another. A cycle loses its least dependency.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Dependency {
+    /// A relayed result with this number, none of whose followers has its proof or message in the waiter.
+    UnrelatedResult(Reverse<u64>),
+    /// A result with this number that was relayed by a component whose proof the waiter contains.
+    RelayedResult(Reverse<u64>),
     /// A result with this number that may precede the waiter.
     PossibleResult(Reverse<u64>),
     /// A result with this number of a component whose proof the waiter contains.
@@ -278,8 +284,18 @@ impl Kernel {
             .copied()
             .unwrap_or(held_results.inherited_end);
         let own_result = self.store.get(HeldResultKey(component, lane, index));
-        let sender_source = sender.map(Source::Decider);
-        Some(iter_preceding_sources(proofs).chain(sender_source).flat_map(move |source| {
+        // A result with unknown followers relies on the order of arrival, which `RelayedResult` could change.
+        let has_unknown_followers = held_results.has_unknown_followers(component);
+        // Two lanes have the first dependency that is found, so the sources are in descending order of dependency.
+        let sources = iter_decider_sources(proofs)
+            .chain(
+                sender
+                    .into_iter()
+                    .flat_map(|sender| [Source::Decider(sender), Source::Follower(sender)]),
+            )
+            .chain(iter_follower_sources(if has_unknown_followers { &[] } else { proofs }))
+            .chain([Source::AnyComponent]);
+        Some(sources.flat_map(move |source| {
             // Results from one source keep their order of arrival.
             let same_source = own_result.filter(|result| result.sources.contains(&source));
             let results = held_results.iter_results(
@@ -287,11 +303,15 @@ impl Kernel {
                 source,
                 same_source.map_or(end, |result| result.number),
             );
-            let create_dependency =
-                match source == Source::AnyComponent || Some(source) == sender_source {
-                    true => Dependency::PossibleResult,
-                    false => Dependency::DecidedResult,
-                };
+            let create_dependency = match source {
+                Source::Decider(id) | Source::Follower(id) if Some(id) == sender => {
+                    Dependency::PossibleResult
+                }
+                Source::Decider(_) | Source::TerminatedDecider(_) => Dependency::DecidedResult,
+                Source::Follower(_) | Source::TerminatedFollower(_) => Dependency::RelayedResult,
+                _ if has_unknown_followers => Dependency::PossibleResult,
+                _ => Dependency::UnrelatedResult,
+            };
             results.map(move |(number, lane)| (lane, create_dependency(Reverse(number))))
         }))
     }

@@ -126,7 +126,7 @@ impl Kernel {
         subscriber: Subscriber,
     ) {
         let is_confirmed = self.get_confirmation(subscription.promise) == Confirmation::Confirmed;
-        if !(is_confirmed && matches!(subscriber, Subscriber::Follower(_))) {
+        if !(is_confirmed && subscriber.is_follower()) {
             let number = self.pending_watches.allocate_numbers(1);
             self.update_subscriber(subscription, subscriber, number);
         }
@@ -156,7 +156,9 @@ impl Kernel {
                 *self.store.get_slot(UnconfirmedAttemptKey(promise)) = Some(dependent);
                 (self.shard, dependent)
             }
-            Subscriber::Follower(resolver) if !is_settled => {
+            Subscriber::Follower(resolver) | Subscriber::ComponentFollower(resolver, _)
+                if !is_settled =>
+            {
                 (resolver.promise.shard, resolver.promise)
             }
             Subscriber::Shard(shard) if !is_settled => (shard, promise),

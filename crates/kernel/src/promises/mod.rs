@@ -142,7 +142,7 @@ impl Kernel {
             && row.messages.is_empty()
             && row.subscribers.end <= 1
             && !has_large_response
-            && !matches!(row.first_subscriber, Some(Subscriber::Follower(_)))
+            && !row.first_subscriber.as_ref().is_some_and(Subscriber::is_follower)
             && !self.is_final_attempt(promise);
         self.store.remove(ConfirmationKey(promise));
         if let Some(charge) = charge {
@@ -178,11 +178,13 @@ impl Kernel {
         mut subscriber: Subscriber,
     ) -> Subscription {
         self.adjust_promise(promise, 1);
-        if let Subscriber::Follower(resolver) = &mut subscriber {
+        if let Subscriber::Follower(resolver) | Subscriber::ComponentFollower(resolver, _) =
+            &mut subscriber
+        {
             self.add_charge(get_follower_charge(*resolver));
             self.report_wait(resolver, promise);
         }
-        let is_follower = matches!(subscriber, Subscriber::Follower(_));
+        let is_follower = subscriber.is_follower();
         let row = self.get_promise_mut(promise);
         let index = push_index(&mut row.subscribers);
         match index {
@@ -253,12 +255,9 @@ impl Kernel {
         match subscriber {
             Subscriber::Watcher(component, name) => self.notify_watcher(component, name),
             Subscriber::Command(session, command) => self.settle_command(session, command, promise),
-            Subscriber::Follower(resolver) => {
-                self.remove_charge(get_follower_charge(resolver));
-                self.relay_origin(promise, resolver.promise);
-                let outcome = self.exchange_for_outcome(promise);
-                let resolver = Resolver { role: ResolverRole::ForwardedCall, ..resolver };
-                self.resolve_promise(resolver, outcome);
+            Subscriber::Follower(resolver) => self.notify_follower(promise, resolver, None),
+            Subscriber::ComponentFollower(resolver, component) => {
+                self.notify_follower(promise, resolver, Some(component))
             }
             Subscriber::Shard(shard) => {
                 if let Some(origin) = self.find_origin(promise) {
@@ -268,6 +267,19 @@ impl Kernel {
                 self.send_item(shard, Item::Settle(promise, outcome));
             }
         }
+    }
+
+    fn notify_follower(
+        &mut self,
+        promise: PromiseId,
+        resolver: Resolver,
+        component: Option<HolderId>,
+    ) {
+        self.remove_charge(get_follower_charge(resolver));
+        self.relay_origin(promise, resolver.promise, component);
+        let outcome = self.exchange_for_outcome(promise);
+        let resolver = Resolver { role: ResolverRole::ForwardedCall, ..resolver };
+        self.resolve_promise(resolver, outcome);
     }
 
     fn forward_message(&mut self, promise: PromiseId, mut message: Box<Message>) {

@@ -9,24 +9,55 @@ use crate::{
     Kernel,
     channels::frame::Item,
     identity::{HolderId, PromiseId, Sender},
-    storage::{rows::Promise, schema::PromiseKey},
+    storage::{
+        rows::{Promise, Status},
+        schema::PromiseKey,
+    },
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Bounds the size of an origin, which each promise of a chain stores.
+const MAX_FOLLOWER_COUNT: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     /// `None` if it is unknown.
     pub decider: Option<ComponentId>,
-    /// The outcome may also be the result of other components, which have followed the decider's promise.
-    pub is_relayed: bool,
+    pub followers: Followers,
+}
+
+/// The other components whose result the outcome is, because they have followed the decider's promise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Followers {
+    /// The outcome has not been relayed.
+    None,
+    Unknown,
+    /// Each component that relayed the outcome before its proof was issued. At most [`MAX_FOLLOWER_COUNT`].
+    Known(Box<[ComponentId]>),
+}
+
+impl Followers {
+    pub fn as_slice(&self) -> &[ComponentId] {
+        if let Self::Known(components) = self { components } else { &[] }
+    }
+
+    /// The followers after one more relay, which adds `component` if that is present.
+    fn add_relay(&self, component: Option<ComponentId>) -> Self {
+        let known = self.as_slice();
+        let added = component.filter(|component| !known.contains(component));
+        match *self == Self::Unknown || (added.is_some() && known.len() >= MAX_FOLLOWER_COUNT) {
+            true => Self::Unknown,
+            false => Self::Known(known.iter().copied().chain(added).collect()),
+        }
+    }
 }
 
 impl Origin {
-    pub const UNKNOWN: Self = Self { decider: None, is_relayed: true };
+    pub const UNKNOWN: Self = Self { decider: None, followers: Followers::Unknown };
 
     fn from_decider(Sender { shard, holder }: Sender) -> Self {
         match holder.is_session || holder.epoch == HolderId::KERNEL.epoch {
             true => Self::UNKNOWN,
-            false => Self { decider: Some(holder.to_component(shard)), is_relayed: false },
+            false => Self { decider: Some(holder.to_component(shard)), followers: Followers::None },
         }
     }
 }
@@ -43,17 +74,23 @@ impl Promise {
             self.outcome,
             Some(Ok(_) | Err(Rejection { reason: Reason::Failed { .. }, .. }))
         );
-        (is_result && !promise.is_monitor).then(|| self.origin.unwrap_or(self.get_implied_origin()))
+        (is_result && !promise.is_monitor)
+            .then(|| self.origin.clone().unwrap_or(self.get_implied_origin()))
     }
 
     fn get_implied_origin(&self) -> Origin {
-        Origin { decider: self.callee, is_relayed: self.callee.is_none() }
+        self.callee.map_or(Origin::UNKNOWN, |callee| Origin {
+            decider: Some(callee),
+            followers: Followers::None,
+        })
     }
 
     /// `decider` has settled the promise. An origin that preceded the outcome stays.
     pub(super) fn record_decider(&mut self, decider: Sender) {
         let origin = Origin::from_decider(decider);
-        self.origin = self.origin.or((origin != self.get_implied_origin()).then_some(origin));
+        if self.origin.is_none() && origin != self.get_implied_origin() {
+            self.origin = Some(origin);
+        }
     }
 }
 
@@ -78,11 +115,22 @@ impl Kernel {
         }
     }
 
-    /// `follower` is about to get the outcome of `promise`.
-    pub(super) fn relay_origin(&mut self, promise: PromiseId, follower: PromiseId) {
-        if let Some(origin) = self.find_origin(promise) {
-            self.send_origin(follower, Origin { is_relayed: true, ..origin });
-        }
+    /// `follower` is about to get the outcome of `promise`. `component` has made it follow, and is `None` if unknown.
+    pub(super) fn relay_origin(
+        &mut self,
+        promise: PromiseId,
+        follower: PromiseId,
+        component: Option<HolderId>,
+    ) {
+        let Some(Origin { decider, followers }) = self.find_origin(promise) else { return };
+        let followers = component.map_or(Followers::Unknown, |component| {
+            // An outcome that is relayed after the proof of `component` can depend on that proof.
+            let status = self.store.find_component(component).map(|row| &row.status);
+            let has_proof =
+                matches!(status, None | Some(Status::Terminated { has_proof: true, .. }));
+            followers.add_relay((!has_proof).then(|| component.to_component(self.shard)))
+        });
+        self.send_origin(follower, Origin { decider, followers });
     }
 
     /// `component` makes `follower` follow `promise`. A monitor has no decider, so its proof counts as the

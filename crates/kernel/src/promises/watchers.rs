@@ -175,7 +175,7 @@ impl Kernel {
             let subscriptions = watcher.expect("delayed watcher has a row").subscriptions.clone();
             let components = subscriptions.iter().flat_map(|subscription| {
                 let row = self.store.get_promise(subscription.promise);
-                [row.callee, row.origin.and_then(|origin| origin.decider)]
+                [row.callee, row.origin.as_ref().and_then(|origin| origin.decider)]
             });
             Vec::from_iter(components.map(|callee| OutcomeClass::Error { callee }))
         };

@@ -252,10 +252,18 @@ impl Promise {
 pub enum Subscriber {
     Watcher(HolderId, LocalName),
     Command(HolderId, CommandId),
-    /// The resolver of a promise that settles as this one does.
+    /// Like `ComponentFollower`, in a row that was written without the component.
     Follower(Resolver),
     /// A shard that has a proxy.
     Shard(ShardId),
+    /// The resolver of a promise that settles as this one does, and the component that has used it.
+    ComponentFollower(Resolver, HolderId),
+}
+
+impl Subscriber {
+    pub fn is_follower(&self) -> bool {
+        matches!(self, Self::Follower(_) | Self::ComponentFollower(..))
+    }
 }
 
 /// One past the index of each sender's last message in a promise's queue.

@@ -204,7 +204,7 @@ impl Kernel {
             Effect::Follow(resolver, promise) => {
                 self.record_decider(component, resolver);
                 self.record_follower(component, resolver.promise, promise);
-                self.add_subscriber(promise, Subscriber::Follower(resolver));
+                self.add_subscriber(promise, Subscriber::ComponentFollower(resolver, component));
             }
             Effect::Watch { name, handler, context, trigger } => {
                 self.add_watcher(WatcherKey(component, name), handler, context, trigger, trace);

@@ -48,6 +48,90 @@ impl Scenario {
         self.client.run_until_idle();
         promise
     }
+
+    /// Returns a promise of `shard` that `follower` has made follow `promise`.
+    fn relay_promise(&mut self, shard: u32, follower: Spawned, promise: Slot) -> Slot {
+        let caller = self.spawn_peer(shard).root;
+        let result = self.call_with_retry(caller, follower.root);
+        self.client.run_until_idle();
+        self.call(follower.root, "follow", promise);
+        self.client.run_until_idle();
+        result
+    }
+
+    /// Like `relay_promise`, through `follower_count` new components.
+    fn extend_chain(&mut self, shard: u32, follower_count: u32, promise: Slot) -> Slot {
+        (0..follower_count).fold(promise, |promise, index| {
+            let follower = self.spawn_peer(2 + index % 2);
+            self.relay_promise(shard, follower, promise)
+        })
+    }
+
+    /// Watches `promises`, of which those of `delayed_shard` arrive last, and returns the labels in order of delivery.
+    fn watch_with_delay(
+        &mut self,
+        promises: Vec<(Slot, Label)>,
+        delayed_shard: u32,
+        has_failover: bool,
+    ) -> Vec<Label> {
+        self.client.broken_links.insert((4, delayed_shard));
+        self.call(self.escrow.root, "watch_each", promises);
+        self.client.run_for(Duration::from_secs(1));
+        if has_failover {
+            self.client.restart_leader(4);
+        }
+        self.client.broken_links.clear();
+        self.read_labels()
+    }
+}
+
+/// The contract is the first, a middle or the last one of up to 16 followers.
+#[test]
+fn relayed_proof_follows_a_result_with_a_proof_that_its_component_has_relayed() {
+    for (preceding_count, succeeding_count) in [(0, 0), (0, 15), (2, 2), (15, 0)] {
+        for flags in 0..4 {
+            let mut scenario = Scenario::with_shards(5);
+            let [seller, registry, contract, notifier, escrow] =
+                [2, 2, 3, 3, 4].map(|shard| scenario.spawn_peer(shard));
+            scenario.escrow = escrow;
+            scenario.terminate_component(seller);
+            let result = scenario.report_proof(2, registry, seller, Route::Direct);
+            let result = scenario.extend_chain(2, preceding_count, result);
+            let result = scenario.relay_promise(2, contract, result);
+            let result = scenario.extend_chain(2, succeeding_count, result);
+            scenario.terminate_component(contract);
+            let proof = scenario.report_proof(3, notifier, contract, Route::Relayed);
+            let promises = vec![(proof, PROOF), (result, RESULT)];
+            assert_eq!(
+                scenario.watch_with_delay(promises, 2 + flags % 2, flags >= 2),
+                [RESULT, PROOF],
+                "preceding_count={preceding_count} succeeding_count={succeeding_count} flags={flags}"
+            );
+            scenario.client.audit_state();
+        }
+    }
+}
+
+/// Each of two followers relays the other's proof. The one that terminates first does so after its own proof.
+#[test]
+fn outcome_that_is_relayed_after_its_followers_proof_does_not_precede_that_proof() {
+    for flags in 0..4 {
+        let mut scenario = Scenario::with_shards(5);
+        let [seller, registry, contract, notifier, escrow] =
+            [2, 2, 3, 3, 4].map(|shard| scenario.spawn_peer(shard));
+        scenario.escrow = escrow;
+        let pending_promise = scenario.create_promise(notifier.root);
+        let proof = scenario.relay_promise(3, seller, pending_promise);
+        scenario.terminate_component(seller);
+        let result = scenario.report_proof(2, registry, seller, Route::Direct);
+        let result = scenario.relay_promise(2, contract, result);
+        let contract_proof = scenario.terminate_component(contract);
+        scenario.call(notifier.root, "resolve", contract_proof);
+        scenario.client.run_until_idle();
+        let promises = vec![(proof, PROOF), (result, RESULT)];
+        let labels = scenario.watch_with_delay(promises, 2 + flags % 2, flags >= 2);
+        assert_eq!(labels, [RESULT, PROOF], "flags={flags}");
+    }
 }
 
 /// The contract reports the seller's proof, and the notifier the contract's. A failed link delays either report.
