@@ -50,6 +50,17 @@ async fn main() -> Result<()> {
             }
             Ok(())
         }
+        "release_after_keyed_call" => {
+            let session = client.open_session(keyed_options).await?;
+            let target = session.import_name("ledger").await?.get_name();
+            let (method, arguments) =
+                ("record".into(), session.encode_value(&json!({"tag": "payment"}))?);
+            let call = Command::Call { target, method, arguments, names_promise: false };
+            let pending = session.submit_raw_command(Some("payment".into()), call);
+            session.release(vec![target]).await?;
+            println!("{:?}", pending.await.map(drop));
+            Ok(())
+        }
         "drop_after_release" => drop_after_release(client, is_control).await,
         "hash_map" => repeat_keyed_call(client.open_session(options).await?, is_control).await,
         "short_timeout" => {
