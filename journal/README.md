@@ -41,7 +41,7 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | Deployments and rollouts | [interrupted deploy](interrupted-deploy.md), [repeated upgrade](repeated-upgrade.md), [rollout rollback](rollout-rollback.md), [rollout soak](rollout-soak.md), [deploy retry loop](deploy-retry-loop.md), [delayed reservation](delayed-reservation.md), [deploy after termination](deploy-after-termination.md), [deploy timeout while finishing](deploy-timeout-while-finishing.md), [deploy repeats successful run](deploy-repeats-successful-run.md), [delayed name binding](delayed-name-binding.md), [skipped target hides traps](skipped-target-hides-traps.md), [closed pipe repeats rollback](closed-pipe-repeats-rollback.md), [batch starts after abort](batch-starts-after-abort.md), [exiting canary reads as idle](exiting-canary-reads-as-idle.md) |
 | References | [reused session names](reused-session-names.md), [local name in start arguments](local-name-in-start-arguments.md), [import from absent shard](import-from-absent-shard.md), [reference to absent component](reference-to-absent-component.md), [reference in repeated result](reference-in-repeated-result.md), [release before discard](release-before-discard.md), [disconnected keyed call](disconnected-keyed-call.md) |
 | Lost idempotency keys | [closed session lost keys](closed-session-lost-keys.md), [resend after key expiry](resend-after-key-expiry.md), [keys lost with a new token](keys-lost-with-a-new-token.md), [keys of ended HTTP sessions](keys-of-ended-http-sessions.md), [closed sessions at limit](closed-sessions-at-limit.md), [outcomes of closed sessions](outcomes-of-closed-sessions.md), [late discard of keys](late-discard-of-keys.md), [key after new deployment](key-after-new-deployment.md), [keyless predecessor](keyless-predecessor.md), [restored token joins other client](restored-token-joins-other-client.md), [repeat after key expiry](repeat-after-key-expiry.md), [pipelined repeat runs again](pipelined-repeat-runs-again.md), [ignored retention](ignored-retention.md), [raise readmits forgotten key](raise-readmits-forgotten-key.md), [key with leading zero byte](key-with-leading-zero-byte.md) |
-| Answers to keyed calls | [equal arguments conflict](equal-arguments-conflict.md), [key conflict after release](key-conflict-after-release.md), [refused resend](refused-resend.md), [stored invalid refusal](stored-invalid-refusal.md), [fetch overtakes keyed call](fetch-overtakes-keyed-call.md), [forgotten key waiters](forgotten-key-waiters.md), [outage refuses keyed call](outage-refuses-keyed-call.md), [outcome of reused key](outcome-of-reused-key.md), [repeat after deploy](repeat-after-deploy.md), [release overtakes keyed call](release-overtakes-keyed-call.md), [key expires in former shard](key-expires-in-former-shard.md), [stale session repeats call](stale-session-repeats-call.md), [conflict reads as lost shard](conflict-reads-as-lost-shard.md), [lost shard denies keyed call](lost-shard-denies-keyed-call.md), [pipelined repeat behind large requests](pipelined-repeat-behind-large-requests.md), [replaced shard denies keyed call](replaced-shard-denies-keyed-call.md), [repeat during deploy](repeat-during-deploy.md), [None key conflict](none-key-conflict.md), [session limit refuses stored key](session-limit-refuses-stored-key.md), [unavailable shard denies a key](unavailable-shard-denies-key.md) |
+| Answers to keyed calls | [equal arguments conflict](equal-arguments-conflict.md), [key conflict after release](key-conflict-after-release.md), [refused resend](refused-resend.md), [stored invalid refusal](stored-invalid-refusal.md), [fetch overtakes keyed call](fetch-overtakes-keyed-call.md), [forgotten key waiters](forgotten-key-waiters.md), [outage refuses keyed call](outage-refuses-keyed-call.md), [outcome of reused key](outcome-of-reused-key.md), [repeat after deploy](repeat-after-deploy.md), [former shard blocks repeat](former-shard-blocks-repeat.md), [release overtakes keyed call](release-overtakes-keyed-call.md), [key expires in former shard](key-expires-in-former-shard.md), [stale session repeats call](stale-session-repeats-call.md), [conflict reads as lost shard](conflict-reads-as-lost-shard.md), [lost shard denies keyed call](lost-shard-denies-keyed-call.md), [pipelined repeat behind large requests](pipelined-repeat-behind-large-requests.md), [replaced shard denies keyed call](replaced-shard-denies-keyed-call.md), [repeat during deploy](repeat-during-deploy.md), [None key conflict](none-key-conflict.md), [session limit refuses stored key](session-limit-refuses-stored-key.md), [unavailable shard denies a key](unavailable-shard-denies-key.md) |
 | Sessions | [reused sequence numbers](reused-sequence-numbers.md), [reopened session timeout](reopened-session-timeout.md), [raw gRPC races](raw-grpc-races.md), [abandoned http watches](abandoned-http-watches.md), [abandoned calls leak sessions](abandoned-calls-leak-sessions.md), [imports block session](imports-block-session.md), [delayed session open](delayed-session-open.md), [recount misreads receipt](recount-misreads-receipt.md), [empty session key](empty-session-key.md) |
 | Rust client | [cleanup of shared sessions](cleanup-of-shared-sessions.md), [dropped client cancels calls](dropped-client-cancels-calls.md), [starved keep-alive](starved-keep-alive.md), [slow link](slow-link.md), [drop after release](drop-after-release.md), [drop releases keyed result](drop-releases-keyed-result.md), [argument map](rust-argument-map.md), [imports block session](rust-imports-block-session.md), [call output failure](call-output-failure.md), [drop releases unread import](drop-releases-unread-import.md) |
 | Python client | [keyed session exit](python-keyed-session-exit.md), [fenced python discards](fenced-python-discards.md), [missing key](python-missing-key.md), [pending operations](python-pending-operations.md), [interrupt](python-interrupt.md), [fork](python-fork.md), [cancelled await](python-cancelled-await.md), [token unknown to one node](token-unknown-to-one-node.md), [stale node of two](stale-node-of-two.md), [python reopen discards pending result](python-reopen-discards-pending-result.md), [python predecessor results](python-predecessor-results.md), [pending import blocks release](pending-import-blocks-release.md), [python reopen fences keyed call](python-reopen-fences-keyed-call.md), [dataclass fields](python-dataclass-fields.md), [close hides unsaved calls](python-close-hides-unsaved-calls.md), [left session keys](python-left-session-keys.md), [python dropped session](python-dropped-session.md), [python mapping dataclass](python-mapping-dataclass.md), [python nested sets](python-nested-sets.md), [UserDict dataclass](python-user-dict-dataclass.md), [close hides refused calls](python-close-hides-refused-calls.md), [route resets hold a client](route-resets-hold-python.md) |
