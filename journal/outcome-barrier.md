@@ -21,6 +21,6 @@ A new leader gives inherited work the highest hop count.
 The barrier replaces the attribution of late subscriptions, and [its cut-off signal](late-subscriptions-withhold-proof.md).
 
 **Cost.** At least two round trips after the component's own results have arrived. The proof also waits for unrelated fan-outs and chains that are in progress, and for a failed link that holds any outcome.
-Steady traffic through chains of `n` hops takes up to `n` rounds. A forwarded outcome can take one more channel item.
+A chain of `n` hops takes up to `n` rounds; [links that are added later](job-pipeline-withholds-proof.md) take none. A forwarded outcome can take one more channel item.
 
 **Tests.** `crates/kernel/tests/kernel/deadlines/causal_order/barriers.rs`, and the reproductions of the five bugs.

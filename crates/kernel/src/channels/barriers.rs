@@ -6,7 +6,8 @@
 //! that have grown. The barrier is complete once none has.
 //!
 //! An outcome that a shard had when round 0 reached it is reported by the round of its hop count, and so is whatever
-//! derives from it. Later traffic starts at a hop count of 0, so it adds no more rounds than its longest chain has hops.
+//! derives from it through dependents that their shards had then. Later traffic starts at a hop count of 0, and the
+//! count restarts at each later dependent, so only the chains that existed in round 0 add rounds.
 //! This state is volatile: a new leader begins another barrier.
 
 use std::{
@@ -208,6 +209,9 @@ impl Kernel {
     pub(super) fn receive_barrier_query(&mut self, source: ShardId, query: BarrierQuery) {
         let queries = &mut self.channels.barriers.unanswered_queries;
         if queries.get(&source).is_none_or(|previous| previous.query.id != query.id) {
+            if query.id.round == 0 {
+                self.pending_outcomes.clear_recent_dependents();
+            }
             queries.insert(source, UnansweredQuery { query, origin_end: None });
         }
     }

@@ -32,6 +32,9 @@ pub fn wrap_rejection(text: &str, cause: Rejection<Identity>) -> Rejection<Ident
 impl Kernel {
     /// Takes over the counts of the message's target and arguments.
     pub(crate) fn send_message(&mut self, message: Box<Message>) {
+        if let (Identity::Promise(_), Some(reply)) = (message.target, message.reply) {
+            self.pending_outcomes.add_recent_dependent(reply.promise);
+        }
         if let Some(message) = self.queue_behind_backlog(message) {
             self.route_message(message);
         }

@@ -183,6 +183,7 @@ impl Kernel {
         {
             self.add_charge(get_follower_charge(*resolver));
             self.report_wait(resolver, promise);
+            self.pending_outcomes.add_recent_dependent(resolver.promise);
         }
         let is_follower = subscriber.is_follower();
         let row = self.get_promise_mut(promise);
@@ -279,7 +280,8 @@ impl Kernel {
         self.relay_origin(promise, resolver.promise, component);
         let outcome = self.exchange_for_outcome(promise);
         let resolver = Resolver { role: ResolverRole::ForwardedCall, ..resolver };
-        self.resolve_promise(resolver, outcome);
+        let hop_count = self.pending_outcomes.take_dependent_hop_count(resolver.promise);
+        self.run_with_hop_count(hop_count, |kernel| kernel.resolve_promise(resolver, outcome));
     }
 
     fn forward_message(&mut self, promise: PromiseId, mut message: Box<Message>) {
@@ -300,7 +302,15 @@ impl Kernel {
                 message.forward_count += 1;
                 self.route_message(message);
             }
-            Err(rejection) => self.return_to_sender(message, rejection),
+            Err(rejection) => {
+                let hop_count = match message.reply {
+                    Some(reply) => self.pending_outcomes.take_dependent_hop_count(reply.promise),
+                    None => self.pending_outcomes.get_current_hop_count(),
+                };
+                self.run_with_hop_count(hop_count, |kernel| {
+                    kernel.return_to_sender(message, rejection)
+                });
+            }
         }
     }
 }

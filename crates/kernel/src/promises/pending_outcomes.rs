@@ -4,18 +4,25 @@
 //! The *hop count* of an outcome is the number of channels that it, or the subscription that it answers, has crossed
 //! since a delivery caused it. It passes to followers and proxies. This state is volatile, and the outcomes that a
 //! new leader inherits have [`UNKNOWN_HOP_COUNT`].
+//!
+//! A follower or a pipelined call is *recent* if it began after round 0 of a barrier last reached this shard. No
+//! barrier has to wait for it, so the hop count restarts there. Otherwise a chain that grows ahead of its outcome
+//! would add rounds without a bound.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Kernel,
     channels::flows::{Destination, Flow},
+    identity::PromiseId,
 };
 
 /// Every round of a barrier waits for the outcomes with this hop count.
 pub const UNKNOWN_HOP_COUNT: u32 = u32::MAX;
+/// Bounds the memory of `recent_dependents`. Removing an element can only add rounds to a barrier.
+const MAX_RECENT_DEPENDENT_COUNT: usize = 100_000;
 
 /// A [group of dependents](super::settlements), or consecutive outcomes in a flow queue.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,11 +45,30 @@ pub struct PendingOutcomes {
     work_counts: BTreeMap<WorkKey, usize>,
     /// The items of each flow queue of outcomes, in order. No queue is empty.
     queued_runs: FxHashMap<Flow, VecDeque<QueuedRun>>,
+    /// The promise that each recent follower or pipelined call settles.
+    recent_dependents: FxHashSet<PromiseId>,
 }
 
 impl PendingOutcomes {
     pub fn get_current_hop_count(&self) -> u32 {
         self.current_hop_count
+    }
+
+    /// A delivery or a command has made `promise` depend on the outcome of another promise.
+    pub fn add_recent_dependent(&mut self, promise: PromiseId) {
+        if self.recent_dependents.len() >= MAX_RECENT_DEPENDENT_COUNT {
+            self.clear_recent_dependents();
+        }
+        self.recent_dependents.insert(promise);
+    }
+
+    pub fn clear_recent_dependents(&mut self) {
+        self.recent_dependents = FxHashSet::default();
+    }
+
+    /// Returns the hop count with which the current outcome passes to the dependent that settles `promise`.
+    pub fn take_dependent_hop_count(&mut self, promise: PromiseId) -> u32 {
+        if self.recent_dependents.remove(&promise) { 0 } else { self.current_hop_count }
     }
 
     /// Whether a cascade before `origin_end` has work with a hop count of at least `min_hop_count`.

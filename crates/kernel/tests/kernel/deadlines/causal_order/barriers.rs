@@ -120,6 +120,53 @@ fn proof_does_not_wait_for_a_chain_of_promises_that_grows_after_the_termination(
     assert_eq!(scenario.client.get_statistics(1).notification_count, 1);
 }
 
+/// A failed link stops an unrelated rejection in a chain of promises, which `append_link` extends during the barrier.
+fn assert_proof_precedes_chain_end(append_link: fn(&mut Scenario, Slot, Slot) -> Slot) {
+    let mut scenario = Scenario::with_shards(4);
+    let [head, contract, observer] = [2, 4, 4].map(|shard| scenario.spawn_peer(shard));
+    let workers = Vec::from_iter((0..200).map(|index| scenario.spawn_peer(3 - index % 2).root));
+    let monitor = scenario.create_monitor(contract);
+    scenario.call(scenario.escrow.root, "watch_each", vec![(monitor, PROOF)]);
+    scenario.call_with_retry(scenario.escrow.root, contract.root);
+    let mut promise = scenario.create_promise(head.root);
+    for worker in &workers[..8] {
+        promise = append_link(&mut scenario, *worker, promise);
+    }
+    scenario.client.run_until_idle();
+    scenario.client.broken_links.insert((2, 3));
+    scenario.call(head.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+    scenario.client.run_for(ROUND_TIME * 50);
+    scenario.resolve_and_terminate(contract);
+    scenario.client.run_for(ROUND_TIME * 50);
+    for worker in &workers[8..] {
+        promise = append_link(&mut scenario, *worker, promise);
+    }
+    scenario.call(observer.root, "watch_each", vec![(promise, RESULT)]);
+    let notification_count = scenario.client.get_statistics(1).notification_count;
+    scenario.client.broken_links.clear();
+    scenario
+        .client
+        .run_until(|cluster| cluster.get_statistics(1).notification_count > notification_count);
+    scenario.client.run_for(ROUND_TIME * 20);
+    assert_eq!(scenario.client.get_statistics(4).notification_count, 0);
+    assert_eq!(scenario.read_labels(), [PROOF]);
+    assert_eq!(scenario.client.get_statistics(4).notification_count, 1);
+}
+
+#[test]
+fn proof_does_not_wait_for_followers_that_begin_during_its_barrier() {
+    assert_proof_precedes_chain_end(|scenario, worker, promise| {
+        let next_promise = scenario.create_promise(worker);
+        scenario.call(worker, "follow", promise);
+        next_promise
+    });
+}
+
+#[test]
+fn proof_does_not_wait_for_calls_that_are_pipelined_during_its_barrier() {
+    assert_proof_precedes_chain_end(Scenario::call_with_retry);
+}
+
 #[test]
 fn proof_arrives_although_each_round_trip_outlasts_the_timeouts_of_polls_and_barriers() {
     let mut scenario = Scenario::with_shards(3);
