@@ -7,6 +7,6 @@
   - A forced leader that the placement omits reports its voters, which become the placement's previous replicas.
   - Each node reports its fenced replicas until the map agrees. The planner replaces them, and never chooses such a node for that shard.
   - A replica that the map [supersedes](restart-reverses-fence.md) is fenced by any answer from the recorded history.
-  - `force-recover` no longer refuses a survivor in favour of a fenced replica with a longer log. That was known only from reading the code.
-- **Tests:** `known/restart_reverses_fence`, also with `--placed`, which now requires every old voter to be fenced before the restart; `survivor_outside_the_placement_serves_and_grows_beside_fenced_voters`; `fenced_replica_is_replaced_and_its_node_is_avoided_until_it_is_wiped`; `fenced_replica_is_newer_only_than_a_fenced_survivor`.
+- **Undone:** Exempting fenced replicas from the comparison of logs in `force-recover`, which [lost writes](force-ignores-fenced-peer.md).
+- **Tests:** `known/restart_reverses_fence`, also with `--placed`, which now requires every old voter to be fenced before the restart; `survivor_outside_the_placement_serves_and_grows_beside_fenced_voters`; `fenced_replica_is_replaced_and_its_node_is_avoided_until_it_is_wiped`.
 - **Cost:** A new element of the map. While the control group is down, only nodes that heard the announcement find such a survivor.

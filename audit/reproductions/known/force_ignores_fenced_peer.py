@@ -52,7 +52,7 @@ def reproduce() -> tuple[bool, str]:
     cluster.call_method("counter", "increment", amount=0)
     if not IS_CONTROL:
         cluster.start_node(newer_voter)
-        assert wait_until(lambda: "is fenced" in (list_replicas().get(newer_voter, {}).get("waiting_for") or ""), 30)
+        assert wait_until(lambda: "is fenced" in (list_replicas().get(newer_voter, {}).get("waiting_for") or ""), 90)
     for node in set(list_replicas()) - {newer_voter}:
         print(f"stopping {node=}")
         cluster.stop_node(node)

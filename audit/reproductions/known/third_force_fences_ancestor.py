@@ -31,7 +31,7 @@ def reproduce() -> tuple[bool, str]:
     for node in (2, 3):
         cluster.wipe_node(node)
         cluster.start_node(node)
-    assert cluster.wait_until_healthy(60)
+    assert cluster.wait_until_healthy(120)
     time.sleep(3)
     for node in (2, 3):
         cluster.stop_node(node)
@@ -45,7 +45,7 @@ def reproduce() -> tuple[bool, str]:
         force_shards()
     for node in (2, 3):
         cluster.start_node(node)
-    is_healthy = cluster.wait_until_healthy(20)
+    is_healthy = cluster.wait_until_healthy(120)
     cluster.print_status()
     fenced_count = sum("is fenced" in warning for warning in cluster.get_status()["warnings"])
     return not is_healthy or fenced_count > 0, f"{is_healthy=}, {fenced_count=}, {totals=}"

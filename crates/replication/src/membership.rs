@@ -12,6 +12,8 @@ use crate::count_forced_recoveries;
 const MAX_UNKNOWN_SERIAL_COUNT: u32 = 1 << 12;
 /// How many disjoint ranges of serials the survivors of one membership choose from.
 const SERIAL_RANGE_COUNT: u32 = 64;
+/// Far more forced recoveries than one history has while one of its members is out of contact.
+pub(crate) const MAX_UNKNOWN_RECOVERY_COUNT: u64 = 64;
 
 /// The term and index of a log entry, ordered by how recent a log that ends there is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -146,14 +148,14 @@ impl Membership {
     /// Whether neither of two committed memberships succeeds the other, which only a forced
     /// recovery can cause. Within one history a removed member never returns, and only a forced
     /// recovery skips serials. A forced history also counts as diverged from one whose count is higher
-    /// by over 1, which may have been forced from a survivor that had missed it.
+    /// by over [`MAX_UNKNOWN_RECOVERY_COUNT`], which was forced from a survivor that had missed one.
     pub fn has_diverged_from(&self, other: &Self) -> bool {
         let (older, newer) =
             if self.position < other.position { (self, other) } else { (other, self) };
         let forced_count = count_forced_recoveries(older.position.term);
         let has_other_survivor = match count_forced_recoveries(newer.position.term) - forced_count {
             0 => older.last_serial.0.abs_diff(newer.last_serial.0) >= MAX_UNKNOWN_SERIAL_COUNT,
-            difference => difference > 1,
+            difference => difference > MAX_UNKNOWN_RECOVERY_COUNT,
         };
         (forced_count > 0 && has_other_survivor)
             || newer.iter_members().any(|(member, _)| older.has_removed(member))

@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClientId, NodeId, ShardId, TokenId, format::ClusterFormat};
 
+/// Added to the map's version by a forced recovery of the control group. It exceeds all other steps
+/// that the survivor has missed.
+pub const RECOVERY_VERSION_STEP: u64 = 1 << 40;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     /// Increases with each change.
@@ -56,6 +60,20 @@ impl ClusterMap {
 
     pub fn get_forced_recovery_count(&self, shard: ShardId) -> u64 {
         self.forced_recovery_counts.get(&shard).copied().unwrap_or(0)
+    }
+
+    /// The value that this map records for a leader's `forced_recovery_count`.
+    ///
+    /// A forced control group can be one of several histories, whose maps reach each other's nodes.
+    /// It records at most 1, which supersedes no forced history.
+    pub fn clamp_recovery_count(&self, forced_recovery_count: u64) -> u64 {
+        let is_control_forced = self.version >= RECOVERY_VERSION_STEP;
+        if is_control_forced { forced_recovery_count.min(1) } else { forced_recovery_count }
+    }
+
+    /// Whether a report of `forced_recovery_count` would raise the recorded count of `shard`.
+    pub fn is_recovery_unrecorded(&self, shard: ShardId, forced_recovery_count: u64) -> bool {
+        self.clamp_recovery_count(forced_recovery_count) > self.get_forced_recovery_count(shard)
     }
 
     pub fn is_replica_fenced(&self, shard: ShardId, node: NodeId) -> bool {

@@ -19,7 +19,7 @@ use std::{
 
 use vatwork_types::{
     MonotonicTime, NodeId, Now, ShardId,
-    cluster_map::{ClusterMap, ShardPlacement},
+    cluster_map::{ClusterMap, RECOVERY_VERSION_STEP, ShardPlacement},
     control::{ControlRequest, ControlResponse},
     request::{Principal, ReplyAddress, RequestError, Response},
     state::{Overlay, StateReader},
@@ -46,8 +46,8 @@ const MAX_CHANGES_PER_STEP: usize = 4;
 /// Added to the map's version when a cluster gains its second node. However many maps the first node
 /// issues if it later runs alone on older files, the real cluster's is then newer.
 const GROWTH_VERSION_STEP: u64 = 1 << 32;
-/// Added to the map's version by a forced recovery. It exceeds all steps that the survivor has missed.
-const RECOVERY_VERSION_STEP: u64 = GROWTH_VERSION_STEP << 8;
+/// Added to the version of another history's map, so that the two histories share no later version.
+const DIVERGENCE_VERSION_STEP: u64 = 1 << 32;
 /// The shard IDs that a forced recovery skips, because lost commits may have allocated them.
 const RECOVERY_SHARD_ID_STEP: u32 = 2 * MAX_SHARD_COUNT;
 
@@ -146,7 +146,7 @@ impl Controller {
     pub fn recover_map(&mut self, forced_recovery_count: u64, cached_map: &ClusterMap) {
         let table = schema::Table::ForcedRecoveryCount;
         if forced_recovery_count <= table.get_row(&self.state, &[]).unwrap_or(0) {
-            return;
+            return self.supersede_map_version(cached_map.version);
         }
         table.put_row(&mut self.state, &[], &forced_recovery_count);
         if cached_map.version > self.map.version {
@@ -155,7 +155,24 @@ impl Controller {
         }
         let last_shard = self.map.shards.keys().copied().fold(self.get_last_shard(), ShardId::max);
         self.reserve_shard_ids(ShardId(last_shard.0.saturating_add(RECOVERY_SHARD_ID_STEP)));
-        self.map.version += RECOVERY_VERSION_STEP;
+        self.set_map_version(self.map.version + RECOVERY_VERSION_STEP);
+    }
+
+    /// Reissues the map above `version`, which some node has, if the control group has been forced.
+    ///
+    /// A higher `version` stems from another survivor's history, and would hide every map of this
+    /// one. Or it stems from a later leader of this history, and then this one commits nothing.
+    pub fn supersede_map_version(&mut self, version: u64) {
+        if (RECOVERY_VERSION_STEP..version).contains(&self.map.version) && version < u64::MAX / 2 {
+            tracing::warn!(version, "superseding a cluster map that this leader did not issue");
+            self.set_map_version(version + DIVERGENCE_VERSION_STEP);
+            self.needs_planning = true;
+        }
+    }
+
+    fn set_map_version(&mut self, version: u64) {
+        self.map.version = version;
+        self.is_map_dirty = true;
         // A group may have recorded the target of a lost map.
         for placement in self.map.shards.values_mut() {
             placement.target_version = self.map.version;
@@ -365,9 +382,10 @@ impl Controller {
             if forced_recovery_count < recorded_count {
                 continue;
             }
-            if forced_recovery_count > recorded_count {
+            if self.map.is_recovery_unrecorded(shard, forced_recovery_count) {
                 tracing::warn!(%shard, %node, forced_recovery_count, "recording a forced recovery");
-                self.map.forced_recovery_counts.insert(shard, forced_recovery_count);
+                let count = self.map.clamp_recovery_count(forced_recovery_count);
+                self.map.forced_recovery_counts.insert(shard, count);
             }
             // A forced survivor can be on any node. Routing finds it only through the placement.
             let is_unlisted_survivor = forced_recovery_count > 0

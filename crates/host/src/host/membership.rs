@@ -8,7 +8,11 @@ use std::{
 
 use vatwork_control::{INITIAL_MAP_VERSION, MembershipReport, NodeReport};
 use vatwork_replication::count_forced_recoveries;
-use vatwork_types::{NodeId, Now, ShardId, cluster_map::NodeDescriptor, status::ReplicaRole};
+use vatwork_types::{
+    NodeId, Now, ShardId,
+    cluster_map::{NodeDescriptor, RECOVERY_VERSION_STEP},
+    status::ReplicaRole,
+};
 
 use super::Host;
 use crate::{
@@ -16,7 +20,7 @@ use crate::{
     delivery_rates::SAMPLE_TICK_COUNT,
     map_cache::{MapCache, MapUpdateResult},
     wire::{LeaderInput, PeerMessage},
-    worker::WorkerSummary,
+    worker::{Command, WorkerSummary},
 };
 
 /// The period of probes to gossip neighbours, and of storing a changed map.
@@ -38,6 +42,11 @@ impl Host {
         if peer_version > version && now.monotonic >= self.map_request_deadline {
             self.map_request_deadline = now.monotonic + MAP_REQUEST_TIMEOUT;
             self.peers.send_message(from, &PeerMessage::MapRequest { version });
+            // This node may refuse the peer's map, so the controller cannot rely on `SetMap`.
+            if version >= RECOVERY_VERSION_STEP {
+                let command = Command::SupersedeMapVersion(peer_version);
+                self.workers.send_command(now, ShardId::CONTROL, command);
+            }
         } else if version == INITIAL_MAP_VERSION
             && (peer_version == version || (peer_version == 0 && self.is_witness(from)))
         {
@@ -219,7 +228,7 @@ impl Host {
                 placement.is_forming()
                     || placement.is_moving()
                     || !map.has_quorum(placement)
-                    || forced_recovery_count > map.get_forced_recovery_count(shard)
+                    || map.is_recovery_unrecorded(shard, forced_recovery_count)
                     || (forced_recovery_count > 0 && !placement.contains_node(node))
             })
         };

@@ -37,7 +37,7 @@ impl Worker {
         self.recording_deadlines.retain(|_, deadline| *deadline > now.monotonic);
         let startable = self.pending_terms.extract_if(.., |&shard, &mut term| {
             let is_recording = self.recording_deadlines.contains_key(&shard)
-                && self.map.get_forced_recovery_count(shard) < count_forced_recoveries(term);
+                && self.map.is_recovery_unrecorded(shard, count_forced_recoveries(term));
             !is_recording && is_permanent(shard, &self.map, &self.config)
         });
         for (shard, term) in startable.collect::<Vec<_>>() {

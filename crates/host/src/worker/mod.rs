@@ -43,7 +43,7 @@ use vatwork_storage::StateStore;
 use vatwork_types::{
     DiskSpace, MonotonicTime, NodeId, Now, ShardId,
     abi::ModuleHash,
-    cluster_map::{ClusterMap, ShardPlacement},
+    cluster_map::{ClusterMap, RECOVERY_VERSION_STEP, ShardPlacement},
     engine::{Engine, ModuleStatus},
     request::{Request, RequestBody},
 };
@@ -206,6 +206,7 @@ impl Worker {
                     );
                 }
             }
+            Command::SupersedeMapVersion(version) => self.supersede_map_version(version),
             Command::SetMapStale(is_stale) => {
                 self.is_map_stale = is_stale;
                 self.start_leaders(now);
@@ -324,7 +325,16 @@ impl Worker {
         }
         // The map may have ended a pending leadership.
         self.handle_replication_events(now);
+        self.supersede_map_version(self.map.version);
         self.start_leaders(now);
+    }
+
+    fn supersede_map_version(&mut self, version: u64) {
+        if version >= RECOVERY_VERSION_STEP
+            && let Some(Machine::Controller(controller)) = self.find_machine(ShardId::CONTROL)
+        {
+            controller.supersede_map_version(version);
+        }
     }
 
     fn has_rows(&self, shard: ShardId) -> bool {

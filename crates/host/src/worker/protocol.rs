@@ -39,6 +39,8 @@ pub enum Command {
     },
     /// While this is true, the map may lack a forced recovery, so no state machine starts.
     SetMapStale(bool),
+    /// A peer has this map version. See [`vatwork_control::Controller::supersede_map_version`].
+    SupersedeMapVersion(u64),
     BootstrapGroup {
         shard: ShardId,
         /// The node cannot have lost a replica of `shard`.

@@ -18,7 +18,7 @@ use vatwork_types::NodeId;
 use super::{Replica, count_forced_recoveries};
 use crate::{
     environment::Environment,
-    membership::{Address, Membership, Serial},
+    membership::{Address, MAX_UNKNOWN_RECOVERY_COUNT, Membership, Serial},
     message::{Body, LogReport},
 };
 
@@ -44,12 +44,12 @@ impl Replica {
     }
 
     /// What forcing this replica adds to its count, so that it supersedes every recorded history.
-    /// If it has missed one, it skips a value, by which that history knows that it has diverged.
+    /// If it has missed one, it skips values, by which that history knows that it has diverged.
     pub(super) fn get_recovery_count_step(&self) -> u64 {
         match self.recorded_recovery_count.saturating_sub(count_forced_recoveries(self.get_term()))
         {
             0 => 1,
-            missed_count => missed_count + 2,
+            missed_count => missed_count + 2 * MAX_UNKNOWN_RECOVERY_COUNT,
         }
     }
 

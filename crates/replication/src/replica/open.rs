@@ -20,7 +20,7 @@ use crate::{
 const MAX_UNKNOWN_TERM_COUNT: u64 = 1 << 32;
 
 /// How often a group had been forced to a sole voter when `term` began. A survivor that had missed a
-/// forced recovery skips a value.
+/// forced recovery skips values.
 pub fn count_forced_recoveries(term: u64) -> u64 {
     term / MAX_UNKNOWN_TERM_COUNT
 }

@@ -247,7 +247,7 @@ pub fn run_vouch(arguments: VouchArguments) -> Result<()> {
 }
 
 /// The node whose replica has rows and the shard's newest log, if that is newer than `survivor`'s.
-/// A fenced replica has another history than a `survivor` that is not fenced, so it does not count.
+/// A fenced replica counts, because it can be of the same history as a `survivor` that is not fenced.
 fn find_newer_replica(
     statuses: &BTreeMap<NodeId, NodeStatus>,
     survivor: &ReplicaSummary,
@@ -255,7 +255,6 @@ fn find_newer_replica(
     let replicas = statuses.iter().flat_map(|(&node, status)| {
         (status.replicas.iter())
             .filter(|replica| replica.shard == survivor.shard && replica.has_state)
-            .filter(|replica| survivor.is_fenced() || !replica.is_fenced())
             .map(move |replica| ((replica.last_term, replica.last_index), node))
     });
     let (position, node) = replicas.max()?;
@@ -276,7 +275,9 @@ pub fn run_force_recover(arguments: ForceRecoverArguments) -> Result<()> {
             bail!("shard={shard} is unchanged: it has a leader on node={leader}");
         }
         if let Some(newer_node) = replica.and_then(|replica| find_newer_replica(&statuses, replica)) {
-            bail!("shard={shard} is unchanged: node={newer_node} has a newer log, so recover from that node");
+            let is_fenced = statuses[&newer_node].replicas.iter().any(|replica| replica.shard == shard && replica.is_fenced());
+            let alternative = if is_fenced { ". Its replica is fenced: to keep another history instead, stop that node first" } else { "" };
+            bail!("shard={shard} is unchanged: node={newer_node} has a newer log, so recover from that node{alternative}");
         }
         let log_position = expiry_uptime_ms.and(replica).map(|replica| (replica.last_term, replica.last_index));
         let request = ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position, expiry_uptime_ms };
@@ -308,7 +309,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn fenced_replica_is_newer_only_than_a_fenced_survivor() {
+    fn fenced_replica_is_newer_than_any_survivor_with_a_shorter_log() {
         let create_replica = |last_index, is_fenced: bool| ReplicaSummary {
             last_index,
             has_state: true,
@@ -317,7 +318,7 @@ mod tests {
         };
         let status = NodeStatus { replicas: vec![create_replica(9, true)], ..Default::default() };
         let statuses = BTreeMap::from([(NodeId(1), status)]);
-        assert_eq!(find_newer_replica(&statuses, &create_replica(5, false)), None);
+        assert_eq!(find_newer_replica(&statuses, &create_replica(5, false)), Some(NodeId(1)));
         assert_eq!(find_newer_replica(&statuses, &create_replica(5, true)), Some(NodeId(1)));
     }
 }
