@@ -6,6 +6,8 @@
 
 **Cause.** The synthetic record of `find_clock_default` has every part, so the collection's default makes a syscall and traps. The check concludes that a read stores the record. A record that lacks that part makes no syscall.
 
-**Open.** No fix was attempted.
+**Fix.** After a trap, the check also decodes a record without optional parts, and one record for each such part. That search runs last, so it cannot use up the budget of the first.
 
-**Test.** `state/clock_default_hidden_by_syscall --sdk-0.2`, an expected failure.
+**Limit.** It varies one part at a time, and gives every other enum its first variant. A syscall in that variant can still [hide a default](clock-defaults.md).
+
+**Test.** `state/clock_default_hidden_by_syscall --sdk-0.2`.

@@ -15,6 +15,6 @@ A join becomes a dead letter instead, because replacing all of its values would 
 
 **Cost.** Such a notification runs twice. A module must be rebuilt.
 
-**Limit.** By reading, a value that decodes just within a limit can still leave too little for its handler.
+**Open.** A value that decodes within a limit can still leave too little for its handler, and a module of an earlier SDK does not set the flag.
 
-**Tests.** `undecodable_value_reaches_its_handler_as_an_invalid_result` and `known/costly_result_suspends_watcher`, also with `--rejection`.
+**Tests.** `undecodable_value_reaches_its_handler_as_an_invalid_result` and `known/costly_result_suspends_watcher`, also with `--rejection`. With `--decodable` or `--sdk-0.2` it is an expected failure.

@@ -8,4 +8,4 @@
 
 **Fix.** `find_borrowed_object` counts the fallback itself, so such a step makes `migrate` fail, as one that calls `get_ref()` does.
 
-**Test.** `state/migrate_omits_handler_marker`.
+**Test.** `state/migrate_omits_handler_marker`. The upgrade check refuses its last upgrade, so `--confirmed` passes that check and requires the dead letter that the marker causes.

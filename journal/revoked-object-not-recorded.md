@@ -4,8 +4,8 @@
 
 **Symptom.** The upgrade that adds `self` needs no confirmation, and the root is charged its subaccount's fee.
 
-**Cause.** `recount_record` inserts `FreedRootKindKey` only when a stored record is removed. This object never has one: `store_object` passes `None` as both the old and the new record.
+**Cause.** `recount_record` inserted `FreedRootKindKey` only when a stored record was removed. This object never has one: `store_object` passes `None` as both the old and the new record.
 
-**Open.** No fix was attempted.
+**Fix.** The row is inserted whenever an object of the root's kind is left without a record.
 
-**Test.** `state/revoked_object_handler_runs_on_root --sdk-0.2`, an expected failure.
+**Test.** `state/revoked_object_handler_runs_on_root --sdk-0.2`.

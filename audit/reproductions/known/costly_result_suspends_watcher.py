@@ -2,23 +2,33 @@
 
 The counterparty returns 300 KB that take over 32 MiB when decoded. With `--rejection` it fails with causes of just
 under 2 MiB, which the watcher passes on with `resolver.settle`. The control's answers are a tenth as large.
+With `--decodable` the answer decodes within that limit, and its handler needs 16 MiB whatever the answer is.
+With `--sdk-0.2` the module has that release's SDK.
 """
 
 import json
+import os
 import sys
+from pathlib import Path
 
-from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
+import support
+from support import BINARY, IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
 
 MAX_RESULT_BYTES = 2 << 20
 
 
 def reproduce():
-    module, cluster = build_module("statement_reader"), Cluster()
+    if "--sdk-0.2" in sys.argv:
+        support.BINARY = Path(os.environ["VATWORK_0_2_BINARY"])
+    module, support.BINARY = build_module("statement_reader"), BINARY
+    cluster = Cluster()
     for name in ("escrow", "peer"):
         cluster.deploy_component(name, module)
     divisor = 10 if IS_CONTROL else 1
     if "--rejection" in sys.argv:
         method, arguments = "request_quote", {"error_count": 2, "byte_count": (MAX_RESULT_BYTES // 2 - 32) // divisor}
+    elif "--decodable" in sys.argv:
+        method, arguments = "request_audit", {"line_count": 28_000 // divisor}
     else:
         method, arguments = "request_statement", {"line_count": 300_000 // divisor}
     arguments = json.dumps({"peer": refer_to("peer"), **arguments})
@@ -32,7 +42,7 @@ def reproduce():
     assert not find_suspension("peer"), f"the answer itself exceeded a limit: {find_suspension('peer')}"
     if not suspension:
         assert wait_until(lambda: cluster.call_method("escrow", "get_events"), 60), "the handler did not run"
-        return False, "the handler ran"
+        return False, f"the handler ran: {cluster.call_method('escrow', 'get_events')}"
     cluster.run_command("resume", "escrow")
     is_suspended_again = bool(wait_until(lambda: find_suspension("escrow"), 3))
     return True, f"{suspension} {is_suspended_again=}"

@@ -1,6 +1,7 @@
 """`vatwork migrate` must succeed for a correct module of the 0.1 SDK, at the latest after the remedy that it advises.
 
 The module has two collections of one value type. The trigger is `#[serde(untagged)]` on an unrelated parameter's type.
+If the rebuild is refused, the script follows the advice to rewrite each entry in a method.
 """
 
 from harness import IS_CONTROL, Cluster, CommandError, build_with_selected_sdk, run_reproduction
@@ -24,7 +25,11 @@ def find_violations():
                 cluster.migrate_rebuilt_module("book", SOURCE_NAME, versions[1])
             except CommandError as build_error:
                 assert "#[data] does not support" in str(build_error), build_error
-                return ["migrate advises only a rebuild of the unchanged source, which the current SDK refuses"]
+                if "`get` and `insert` each entry" not in str(error):
+                    return ["migrate advises only a rebuild of the unchanged source, which the current SDK refuses"]
+                assert cluster.try_upgrade("book", build_with_selected_sdk(SOURCE_NAME, versions[1] + ",v3"))
+                cluster.call("book", "rewrite_bid")
+                print(cluster.run("migrate", "book").rstrip())
         assert cluster.call("book", "get_bid") == 700
     return []
 

@@ -1,5 +1,5 @@
 //! A book for the SDK of release 0.1, with two collections of one type. v2 gives that type a step.
-//! Without `control`, a parameter has `#[serde(untagged)]`, which later SDKs refuse.
+//! Without `control`, a parameter has `#[serde(untagged)]`, which later SDKs refuse. v3 adds a method to v2.
 use vatwork_sdk::prelude::*;
 
 #[cfg(feature = "v2")]
@@ -39,6 +39,12 @@ pub struct Book {
 impl Book {
     pub fn add_bid(&mut self, units: u64, _label: Option<Label>) {
         self.bids.insert(&1, Order { units });
+    }
+
+    #[cfg(feature = "v3")]
+    pub fn rewrite_bid(&mut self) {
+        let bid = self.bids.get(&1).unwrap();
+        self.bids.insert(&1, bid);
     }
 
     pub fn get_bid(&self) -> Option<u64> {

@@ -31,6 +31,17 @@ impl Escrow {
         self.events.push(if statement.is_ok() { "statement" } else { "rejection" }.into());
     }
 
+    pub fn request_audit(&self, peer: EscrowRef, line_count: u32) {
+        let statement = peer.get_statement(line_count).call().cast::<Vec<Line>>();
+        statement.watch(Self::handlers().audit_statement());
+    }
+
+    #[handler]
+    fn audit_statement(&mut self, statement: Outcome<Vec<Line>>) {
+        std::hint::black_box((&statement, Vec::<u8>::with_capacity(16 << 20)));
+        self.events.push(if statement.is_ok() { "audit" } else { "rejection" }.into());
+    }
+
     /// Fails with `error_count` errors of `byte_count` bytes each, of which all but one are causes.
     pub fn refuse_quote(&self, error_count: u32, byte_count: u32) -> Result<()> {
         let error = AnyValue::new(&"x".repeat(byte_count as usize));

@@ -27,6 +27,15 @@ pub type RunStepAtTime<'a> = &'a dyn Fn(&SchemaOwner, Record, u64) -> Result<Ste
 /// In 2001 and 2096.
 const SAMPLED_UNIX_TIMES_US: [u64; 2] = [1_000_000_000_123_457, 4_000_000_000_987_653];
 
+/// How the test records cover the parts of a type.
+#[derive(Clone, Copy, PartialEq)]
+enum Coverage {
+    /// Few records, each with as many parts as possible.
+    Dense,
+    /// One record for each optional part, without the other optional parts.
+    Sparse,
+}
+
 /// Why the new module of `check` is refused. It uses `budget` instead of that of `check`.
 pub fn find_clock_default(
     check: &RecordCheck,
@@ -37,6 +46,26 @@ pub fn find_clock_default(
     if !is_of_earlier_sdk(&new.manifest) || new.hash == check.running.hash {
         return Ok(None);
     }
+    // A syscall traps here. In a delivery it makes the module store the record, unless the record
+    // lacks the part whose default makes the syscall.
+    let mut has_trap = false;
+    match search_records(check, run_step, budget, Coverage::Dense, &mut has_trap)? {
+        None if has_trap => {
+            search_records(check, run_step, budget, Coverage::Sparse, &mut has_trap)
+        }
+        problem => Ok(problem),
+    }
+}
+
+/// Sets `has_trap` if the module traps on a test record.
+fn search_records(
+    check: &RecordCheck,
+    run_step: RunStepAtTime,
+    budget: &Budget,
+    coverage: Coverage,
+    has_trap: &mut bool,
+) -> Result<Option<String>> {
+    let new = check.new;
     for (schema, stamp, count) in check.stamps.iter_live_stamps(check.counts) {
         let (owner, version) = (&check.schemas[schema.0], stamp.version);
         // `start` writes the root, a context is read once, and the result of a step is stored.
@@ -52,11 +81,14 @@ pub fn find_clock_default(
             continue;
         }
         for writer in stamp.modules.iter().map(|hash| &*check.modules[hash]) {
-            for record in list_test_records(owner, version, writer, new, budget)? {
+            for record in list_test_records(owner, version, writer, new, coverage, budget)? {
                 let [early, late] =
                     SAMPLED_UNIX_TIMES_US.map(|time_us| run_step(owner, record.clone(), time_us));
-                // A syscall traps here. In a delivery it makes the module store the record.
-                if matches!((early?, late?), (Ok(early), Ok(late)) if early != late) {
+                let (Ok(early), Ok(late)) = (early?, late?) else {
+                    *has_trap = true;
+                    continue;
+                };
+                if early != late {
                     return Ok(Some(format!(
                         "{owner} has live record_count={count} of schema version={version}: they \
                          lack a field whose default reads the time, and a module of an earlier SDK \
@@ -75,6 +107,7 @@ fn list_test_records(
     schema_version: u32,
     writer: &ModuleDescription,
     new: &ModuleDescription,
+    coverage: Coverage,
     budget: &Budget,
 ) -> Result<Vec<Record>> {
     let adds_default = |difference: &Difference| {
@@ -89,7 +122,7 @@ fn list_test_records(
     let Some(written) = written.filter(|_| differences.iter().flatten().any(adds_default)) else {
         return Ok(Vec::new());
     };
-    let mut generator = ValueGenerator { writer, budget, enclosing_types: Vec::new() };
+    let mut generator = ValueGenerator { writer, coverage, budget, enclosing_types: Vec::new() };
     let records = generator.list_values(written.body)?.into_iter().filter_map(|value| {
         let value = encode_value(&Item::Array(vec![Item::Array(Vec::new()), value])).ok()?;
         Some(Record { schema_version, value })
@@ -99,6 +132,7 @@ fn list_test_records(
 
 struct ValueGenerator<'a> {
     writer: &'a ModuleDescription,
+    coverage: Coverage,
     budget: &'a Budget,
     enclosing_types: Vec<TypeIndex>,
 }
@@ -152,13 +186,16 @@ impl ValueGenerator<'_> {
                 values
             }
         };
-        if values.is_empty() {
-            values.extend(match listed {
+        if values.is_empty() || self.coverage == Coverage::Sparse {
+            let empty_value = match listed {
                 Type::Optional(_) => Some(Item::Null),
                 Type::Sequence(_) | Type::Set(_) => Some(Item::Array(Vec::new())),
                 Type::Map { .. } => Some(Item::Map(Vec::new())),
                 _ => None,
-            });
+            };
+            if let Some(empty_value) = empty_value {
+                values.insert(0, empty_value);
+            }
         }
         Ok(values)
     }
@@ -174,13 +211,23 @@ impl ValueGenerator<'_> {
         if parts.iter().any(Vec::is_empty) {
             return Ok(Vec::new());
         }
-        let value_count = parts.iter().map(Vec::len).max().unwrap_or(1);
-        let values = (0..value_count).map(|index| {
-            let value =
-                build_value(parts.iter().map(|all| all[index % all.len()].clone()).collect());
+        let create_value = |select_index: &dyn Fn(usize) -> usize| {
+            let selected = parts.iter().enumerate();
+            let selected = selected.map(|(part, all)| all[select_index(part) % all.len()].clone());
+            let value = build_value(selected.collect());
             charge_item(&value, self.budget).map(|()| value)
-        });
-        values.collect()
+        };
+        if self.coverage == Coverage::Dense {
+            let value_count = parts.iter().map(Vec::len).max().unwrap_or(1);
+            return (0..value_count).map(|index| create_value(&|_| index)).collect();
+        }
+        let mut values = vec![create_value(&|_| 0)?];
+        for (varied_part, all) in parts.iter().enumerate() {
+            for index in 1..all.len() {
+                values.push(create_value(&|part| if part == varied_part { index } else { 0 })?);
+            }
+        }
+        Ok(values)
     }
 }
 

@@ -168,7 +168,9 @@ impl Kernel {
             let message = format!(
                 "a record of {owner} may need a step or a default, and {cause}: rebuild the module \
                  from unchanged source with the current SDK, upgrade to it, with \
-                 --allow-removed-methods if that is refused, and run `vatwork migrate` again"
+                 --allow-removed-methods if that is refused, and run `vatwork migrate` again; \
+                 if the current SDK refuses the source, first let the component `get` and `insert` \
+                 each entry, or `update` each object, in a method built with the module's SDK"
             );
             return self.finish_migration_step(component, Err(Reason::Trapped { message }.into()));
         }

@@ -83,7 +83,8 @@ impl Kernel {
         self.adjust_names(holder, &new_slots[shared_count..], 1);
         self.adjust_names(holder, &old_slots[shared_count..], -1);
 
-        if matches!((role, old, new), (RecordRole::DurableObject(SchemaIndex(0)), Some(_), None))
+        // `old` is `None` too if one delivery creates and revokes the object.
+        if matches!((role, new), (RecordRole::DurableObject(SchemaIndex(0)), None))
             && self.store.get(FreedRootKindKey(holder)).is_none()
             && self.store.get_live_incarnation(holder).is_some()
         {
