@@ -5,6 +5,6 @@
 - **Cause:** `restore_backup` in `crates/backup/src/restore.rs` sends `Begin` to every shard of the current map, even after others have resumed. `ShardLoader::run_step` in `crates/kernel/src/backup/loader.rs` deletes all rows of a shard without components, including its sessions and channels. Its peers keep their sequence numbers, and drop its next segments as duplicates. `Controller::add_shard` is not refused meanwhile.
 - **Fix:** While a restore is unfinished, the control group adds only the shards that the restore requests, which it knows by their key's prefix. A run that was paused could list a shard that was added after another run had finished, so each run checks after listing the shards that the restore is still unfinished.
 - **Rejected:** Leaving an added shard out of the repetition. It could have sent frames to a shard that the repetition has yet to clear.
-- **Open:** Two overlapping runs can both list the shards before either adds a missing one. `create_shards` gives each addition a random key, so both add one. The run that gets the higher ID fails with `could not form because a node was down`, and the other never sends `Begin` to that surplus shard, which serves. If that run is interrupted in its final steps, a third one clears the shard. A model found this by reading the code, and another confirmed it on real processes: the session and the first 5 of 10 later messages were lost, as above. No fix was tried.
-- **Tests:** `operator/repeated_restore_clears_shard`, `operator/repeated_restore_clears_shard --spawn`, `operator/paused_restore_clears_shard`, `known/spawn_blocks_unfinished_restore`. `operator/repeated_restore_clears_shard --concurrent` is expected to fail.
+- **Overlapping runs:** Both could list the shards before either added a missing one. `create_shards` gave each addition a random key, so both added one. The run that got the higher ID failed with `could not form because a node was down`, and the other never sent `Begin` to that surplus shard, which served. If that run was interrupted in its final steps, a third one cleared the shard. A model found this by reading the code, and another confirmed it on real processes: the session and the first 5 of 10 later messages were lost, as above. Each addition's key now ends with the required shard ID, so the control group deduplicates the runs' requests.
+- **Tests:** `operator/repeated_restore_clears_shard`, `operator/repeated_restore_clears_shard --spawn`, `operator/paused_restore_clears_shard`, `known/spawn_blocks_unfinished_restore`, `operator/repeated_restore_clears_shard --concurrent`.
 - **Cost:** `cluster add-shard` is refused until the restore has finished. One more request for each restore.

@@ -136,8 +136,9 @@ async fn create_shards(
     for ids in later_ids.chunk_by(|id, next_id| id + 1 == *next_id) {
         let step = RestoreStep::SkipShardIds { last_shard: ShardId(ids[0] - 1) };
         restore.run_step(ShardId::CONTROL, step).await?;
-        let additions = ids.iter().map(|_| async {
-            let key = format_shard_key_prefix(generation) + &vatwork_client::generate_key();
+        let additions = ids.iter().map(|id| async move {
+            // Concurrent runs use the same keys, so together they add only `ids.len()` shards.
+            let key = format!("{}{id}", format_shard_key_prefix(generation));
             cluster
                 .apply_timeout(ShardId::CONTROL, cluster.operator.create_shard(&key, false))
                 .await
