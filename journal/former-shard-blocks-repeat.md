@@ -6,6 +6,8 @@
 
 **Cause.** `check_other_shards` queries the session's own shard only after another has answered, and `query_key` waits for an unavailable shard. See [the check](repeat-after-deploy.md).
 
-**Fix.** None yet.
+**Fix.** The node queries the session's own shard first, and forwards the command if that stores the key.
 
-**Test.** `connectors/former_shard_blocks_repeat` is expected to fail.
+**Cost.** One more query for each new key after a move. A new key still waits for every shard of the name, because any of them can store it.
+
+**Test.** `connectors/former_shard_blocks_repeat`.

@@ -6,6 +6,8 @@
 
 **Cause.** The gateway holds the call in `Preparation::CheckKey`, and forwards the release at once. `Session::submit_release` does not wait for earlier acknowledgements, as Python's release does. See [the check](repeat-after-deploy.md).
 
-**Fix.** None yet.
+**Fix.** The Rust client's queue holds a release or a discard in the session's lane until every earlier command with a key check is acknowledged.
 
-**Test.** `connectors/release_overtakes_keyed_call` is expected to fail.
+**Cost.** The session's later commands wait behind that release, also while a former shard is unavailable.
+
+**Test.** `connectors/release_overtakes_keyed_call`.

@@ -22,10 +22,10 @@ The refusal has an unknown outcome, and names that shard.
 **Rejected, not built.** Refusing the open when another shard has the session's key. That stops a correct program whose keys are all new, as in `connectors/named_shard_repeats_call`.
 
 **What remains.** The query reserves nothing, so two live sessions that submit one key at the same time both run it. A reservation in each shard needs a rule for ties and for its release, and was not tried.
-A client of release 0.2 lists no shards. A session that read the history before the move knows the new shard only after it imports the name again, which it must do to reach the new component.
+A client of release 0.2 lists no shards. A session that read the history before the move [does not know the new shard](stale-session-repeats-call.md), and a key can [expire during a delayed repeat](key-expires-in-former-shard.md).
 
 **Tests.** `connectors/repeat_after_deploy_reads_as_no_effect`, also with `--python` and `--find-shard`; `connectors/named_shard_repeats_call`, which guards against the failed fix, also with `--cached-shard`;
 `connectors/moved_name_repeats_call`, also with `--rust`. Its `--concurrent` shows what remains.
 
 **Cost.** A different command under a used key also reads as unknown, and after a move is refused in the name's other shards too. An import by such a session takes two more requests to the control group.
-After a move, each of its keyed commands queries the name's other shards, and waits while one is unavailable. Any token can read the history of a name that it is granted.
+After a move, each of its commands with a new key queries the name's other shards, and waits while one is unavailable. Any token can read the history of a name that it is granted.

@@ -6,6 +6,6 @@
 
 **Cause.** A session reads a name's history only when it opens or imports the name. A call to another component needs no new import, so its `other_shards` stays empty. See [the check](repeat-after-deploy.md).
 
-**Fix.** None yet.
+**Fix.** None was built. Only the control group knows of a move, so a correct check reads each name's history before every keyed call. Keyed calls to names that never moved would then wait for the control group.
 
 **Test.** `connectors/stale_session_repeats_call` is expected to fail.

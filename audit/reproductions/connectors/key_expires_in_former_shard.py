@@ -2,17 +2,21 @@
 
 A payment to `bank` runs from a session in the shard of `ledger`, which is then deployed again in another shard. The only
 node of that shard is paused from just before the repeat until the retention has passed. The control deploys `ledger` in
-the same shard, and pauses that.
+the same shard, and pauses that. With `--paused-client` the client is paused too, before it can resend to another node.
 """
 
 import asyncio
+import os
+import signal
+import subprocess
+import sys
 import time
 
 from support import IS_CONTROL, run_scenario, start_cluster
 from vatwork import Client, errors
 
 SHARD_COUNT = 5
-RETENTION_S, PAUSE_S = 15, 30
+RETENTION_S, PAUSE_S = 60, 80
 
 
 def import_bank(client: Client):
@@ -26,6 +30,11 @@ def send_payment(bank) -> int | str:
     except errors.RefusedError as error:
         assert error.is_outcome_unknown, error
         return "unknown"
+
+
+def pause_client_process() -> None:
+    with subprocess.Popen(["sh", "-c", f"sleep {PAUSE_S}; kill -CONT {os.getpid()}"]):
+        os.kill(os.getpid(), signal.SIGSTOP)
 
 
 async def scenario():
@@ -47,7 +56,11 @@ async def scenario():
             key_age_s = time.monotonic() - start_time
             assert key_age_s < RETENTION_S / 2, key_age_s
             repeat = asyncio.create_task(asyncio.to_thread(send_payment, bank))
-            await asyncio.sleep(PAUSE_S)
+            if "--paused-client" in sys.argv:
+                await asyncio.sleep(0.1)
+                pause_client_process()
+            else:
+                await asyncio.sleep(PAUSE_S)
             cluster.resume_node(leaders[new_shard])
             result = await repeat
         log = await cluster.read_log("bank")

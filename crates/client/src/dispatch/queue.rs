@@ -118,6 +118,16 @@ impl Entry {
         true
     }
 
+    /// Whether it can free a name that no lease protects.
+    fn can_free_names(&self) -> bool {
+        use SessionOperation::{DiscardResults, Submit};
+        self.lane == LaneKey::Session
+            && matches!(
+                self.get_operation(),
+                Some(Submit { command: Command::Release { .. }, .. } | DiscardResults(_))
+            )
+    }
+
     fn check_readiness(&self, now: Instant, candidate: Candidate) -> Readiness {
         let is_ready = match self.timing {
             Timing::WithNextRequest { max_delay } => {
@@ -167,6 +177,8 @@ pub(super) struct RequestQueue {
     pub resume_at: Instant,
     entries: FxHashMap<u64, Box<Entry>>,
     lanes: Lanes,
+    /// The unacknowledged commands with a `key_check`. The node forwards later requests before them.
+    checked_commands: BTreeSet<u64>,
     refetch_schedule: BTreeSet<(Instant, u64)>,
     /// No request has been acknowledged since the last timeout.
     has_timed_out: bool,
@@ -183,6 +195,7 @@ impl RequestQueue {
             resume_at: now,
             entries: FxHashMap::default(),
             lanes: Lanes::default(),
+            checked_commands: BTreeSet::new(),
             refetch_schedule: BTreeSet::new(),
             has_timed_out: false,
             progress_at: now,
@@ -235,6 +248,9 @@ impl RequestQueue {
         {
             entry.lane = LaneKey::AfterAcks;
         }
+        if entry.key_check.is_some() {
+            self.checked_commands.insert(serial_number);
+        }
         self.lanes.push_request(entry.lane, serial_number);
         self.entries.insert(serial_number, Box::new(entry));
     }
@@ -263,6 +279,11 @@ impl RequestQueue {
             if entry.try_withdraw(now, statistics) {
                 withdrawn_numbers.push(candidate.serial_number);
                 return Readiness::Finished;
+            }
+            if self.checked_commands.first().is_some_and(|first| *first < candidate.serial_number)
+                && entry.can_free_names()
+            {
+                return Readiness::Blocked;
             }
             entry.check_readiness(now, candidate)
         });
@@ -367,6 +388,7 @@ impl RequestQueue {
         statistics: &mut ClientStatistics,
     ) -> Box<Entry> {
         let entry = self.entries.remove(&serial_number).expect("the caller found the entry");
+        self.checked_commands.remove(&serial_number);
         match entry.phase {
             Phase::Queued => {}
             Phase::InFlight => {
