@@ -8,8 +8,9 @@ In 79 cases the other call was still pending. In one it had already run, which f
 
 **Cause.** A proof followed only the notifications that were queued when it arrived, and a join is queued when its last member settles.
 
-**Fix.** A result in an incomplete join counts as a pending watch for its decider's proof, by whatever route that proof arrives. It keeps the number of its subscription, so a result that
-arrives after the proof holds it too. A row lets a new leader find the join.
+**Fix.** A result in an incomplete join counts as a pending watch for the proofs of its callee and its first decider, by whatever route they arrive. It keeps the number of its subscription, so a result that
+arrives after the proof holds it too. A row tells a new leader whose proofs to hold.
+The first version [held unrelated proofs](serialized-held-proofs.md), [stopped timers](join-stops-timers.md) and [delayed failovers](joins-delay-failover.md).
 
 **Rejected, not built.** Waiting for the events in the escrow's own inbox would have passed the first test, and helped no join with another component's call.
 Making the join an ordinary pending watch would have delayed every other proof.
@@ -19,4 +20,4 @@ The kernel cannot tell that program from one with a slow member, so the wait end
 
 **Tests.** `known/proof_overtakes_incomplete_join`, and the kernel's `causal_order::incomplete_joins`. `--slow` is expected to fail. `known/proof_before_join --backlog` is the randomized workload.
 
-**Cost.** Such a proof is up to 10 s late. A relayed result may be any component's, so it holds all proofs of the joining component for that long.
+**Cost.** Such a proof is up to 10 s late. If it is in a message or a result, the receiver's later timers wait with it. After a leader change it waits the whole 10 s, even if the join completes.

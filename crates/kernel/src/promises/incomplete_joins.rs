@@ -1,7 +1,8 @@
 //! Holds a termination proof for the incomplete joins that already have a result of the terminated component.
 //!
 //! A join is queued only when its last member settles, which can itself depend on the proof's handler. Each
-//! result therefore holds proofs for at most [`JOINED_RESULT_TIMEOUT`], which a new leader begins again.
+//! result therefore holds the proof for at most [`JOINED_RESULT_TIMEOUT`]. Rows name only the deciders, so that
+//! a takeover reads no join, and a new leader holds their proofs for that whole time.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,23 +14,24 @@ use vatwork_types::{ComponentId, MonotonicTime};
 
 use crate::{
     Kernel,
-    delivery::held_results::{Source, iter_preceding_sources, list_sources},
     identity::HolderId,
     scheduler::{Task, TaskKind, TaskState, WorkClass},
-    storage::{rows::Subscription, schema::IncompleteJoinKey},
+    storage::{rows::Subscription, schema::JoinedDeciderKey},
 };
 
 const JOINED_RESULT_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT_TASK: Task = Task::for_shard(TaskKind::JoinTimeouts, WorkClass::Sweep);
 
-/// A component, its join, and a number among those of [pending watches](super::pending_watches).
-type ResultKey = (HolderId, LocalName, u64);
+/// A component and its join. `None` stands for the joins that had results under an earlier leader.
+type JoinId = (HolderId, Option<LocalName>);
 
 #[derive(Default)]
 pub struct IncompleteJoins {
-    results: BTreeMap<ResultKey, (MonotonicTime, Vec<Source>)>,
-    numbers: BTreeSet<(HolderId, Source, u64)>,
-    deadlines: BTreeSet<(MonotonicTime, ResultKey)>,
+    /// For each decider of a join's results, a number among those of [pending watches](super::pending_watches),
+    /// and the deadline.
+    results: BTreeMap<JoinId, BTreeMap<ComponentId, (u64, MonotonicTime)>>,
+    numbers: BTreeSet<(HolderId, ComponentId, u64, Option<LocalName>)>,
+    deadlines: BTreeSet<(MonotonicTime, JoinId, ComponentId)>,
 }
 
 impl IncompleteJoins {
@@ -40,23 +42,18 @@ impl IncompleteJoins {
         proofs: &[ComponentId],
         number_end: u64,
     ) -> Option<u64> {
-        iter_preceding_sources(proofs).find_map(|source| {
-            let range = (component, source, 0)..(component, source, number_end);
+        proofs.iter().find_map(|&decider| {
+            let range = (component, decider, 0, None)..(component, decider, number_end, None);
             Some(self.numbers.range(range).next_back()?.2)
         })
-    }
-
-    fn find_result(&self, component: HolderId, name: LocalName) -> Option<ResultKey> {
-        Some(*self.results.range((component, name, 0)..(component, name, u64::MAX)).next()?.0)
     }
 }
 
 impl Kernel {
     pub(crate) fn load_incomplete_joins(&mut self) {
-        for IncompleteJoinKey(component, name) in self.store.load_table() {
-            for subscription in self.get_watcher_mut(component, name).subscriptions.clone() {
-                self.add_joined_result(component, name, subscription);
-            }
+        for JoinedDeciderKey(component, decider) in self.store.load_table() {
+            let number = self.pending_watches.allocate_numbers(1);
+            self.add_joined_result((component, None), decider, number);
         }
     }
 
@@ -67,61 +64,74 @@ impl Kernel {
         name: LocalName,
         subscription: Subscription,
     ) {
-        match self.get_watcher_mut(component, name).unsettled_count {
-            1 => self.remove_incomplete_join(component, name),
-            _ => self.add_joined_result(component, name, subscription),
+        if self.get_watcher_mut(component, name).unsettled_count == 1 {
+            return self.remove_incomplete_join(component, name);
+        }
+        let row = self.store.get_promise(subscription.promise);
+        let Some(origin) = row.find_origin(subscription.promise) else { return };
+        let deciders = BTreeSet::from_iter([row.callee, origin.decider].into_iter().flatten());
+        let number = self.pending_watches.assign_number(subscription);
+        for decider in deciders {
+            self.add_joined_result((component, Some(name)), decider, number);
         }
     }
 
-    /// Does nothing unless the promise of `subscription` has an outcome that a component can have sent.
+    /// A further result of `decider` extends the deadline, and keeps the lower number.
     fn add_joined_result(
         &mut self,
-        component: HolderId,
-        name: LocalName,
-        subscription: Subscription,
+        join @ (component, name): JoinId,
+        decider: ComponentId,
+        number: u64,
     ) {
-        let Some(origin) = self.find_origin(subscription.promise) else { return };
-        let sources = list_sources(&[origin], &[]);
-        let number = self.pending_watches.assign_number(subscription);
-        let (key, deadline) =
-            ((component, name, number), self.now.monotonic + JOINED_RESULT_TIMEOUT);
-        if self.store.get(IncompleteJoinKey(component, name)).is_none() {
-            self.store.insert(IncompleteJoinKey(component, name), ());
+        let number = self.remove_joined_result(join, decider).unwrap_or(number).min(number);
+        let deadline = self.now.monotonic + JOINED_RESULT_TIMEOUT;
+        if self.store.get(JoinedDeciderKey(component, decider)).is_none() {
+            self.store.insert(JoinedDeciderKey(component, decider), ());
         }
         let joins = &mut self.pending_watches.joins;
-        joins.numbers.extend(sources.iter().map(|source| (component, *source, number)));
-        joins.deadlines.insert((deadline, key));
-        joins.results.insert(key, (deadline, sources));
+        joins.results.entry(join).or_default().insert(decider, (number, deadline));
+        joins.numbers.insert((component, decider, number, name));
+        joins.deadlines.insert((deadline, join, decider));
         self.wake_task_at(TIMEOUT_TASK, deadline);
     }
 
     /// The join is complete or cancelled.
     pub(super) fn remove_incomplete_join(&mut self, component: HolderId, name: LocalName) {
-        while let Some(key) = self.pending_watches.joins.find_result(component, name) {
-            self.remove_joined_result(key);
+        let join = (component, Some(name));
+        let Some(results) = self.pending_watches.joins.results.get(&join) else { return };
+        for decider in Vec::from_iter(results.keys().copied()) {
+            self.remove_joined_result(join, decider);
         }
     }
 
-    fn remove_joined_result(&mut self, key @ (component, name, number): ResultKey) {
+    /// Returns its number.
+    fn remove_joined_result(
+        &mut self,
+        join @ (component, name): JoinId,
+        decider: ComponentId,
+    ) -> Option<u64> {
         let joins = &mut self.pending_watches.joins;
-        let (deadline, sources) = joins.results.remove(&key).expect("joined result is indexed");
-        joins.deadlines.remove(&(deadline, key));
-        for source in sources {
-            joins.numbers.remove(&(component, source, number));
+        let results = joins.results.get_mut(&join)?;
+        let (number, deadline) = results.remove(&decider)?;
+        if results.is_empty() {
+            joins.results.remove(&join);
         }
-        if joins.find_result(component, name).is_none() {
-            self.store.remove(IncompleteJoinKey(component, name));
+        joins.numbers.remove(&(component, decider, number, name));
+        joins.deadlines.remove(&(deadline, join, decider));
+        if joins.find_number(component, &[decider], u64::MAX).is_none() {
+            self.store.remove(JoinedDeciderKey(component, decider));
         }
         self.release_waiting_lanes((component, number));
+        Some(number)
     }
 
     pub(crate) fn run_join_timeout_step(&mut self) -> TaskState {
         match self.pending_watches.joins.deadlines.first().copied() {
-            Some((deadline, key)) if deadline <= self.now.monotonic => {
-                self.remove_joined_result(key);
+            Some((deadline, join, decider)) if deadline <= self.now.monotonic => {
+                self.remove_joined_result(join, decider);
                 TaskState::Ready
             }
-            first => TaskState::from_deadline(first.map(|(deadline, _)| deadline)),
+            first => TaskState::from_deadline(first.map(|(deadline, ..)| deadline)),
         }
     }
 }

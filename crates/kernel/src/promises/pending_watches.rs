@@ -58,9 +58,11 @@ impl PendingWatches {
         self.next_number - count
     }
 
-    /// Returns the number of `subscription` if it is pending, or else a new one.
+    /// Returns the number of `subscription` if it is pending, or that of a scan which may have yet to find it, or
+    /// else a new one.
     pub(super) fn assign_number(&mut self, Subscription { promise, index }: Subscription) -> u64 {
-        match self.subscriptions.get(&(promise, index)) {
+        let first_scan = self.numbers.range((ANY_COMPONENT, 0)..(ANY_COMPONENT, u64::MAX)).next();
+        match self.subscriptions.get(&(promise, index)).or(first_scan) {
             Some((_, number)) => *number,
             None => self.allocate_numbers(1),
         }

@@ -179,8 +179,8 @@ define_tables! {
     106 Resident unconfirmed_attempts: UnconfirmedAttemptKey(attempt: PromiseId) => PromiseId;
     /// The watchers that back off with a result or an error of a component. True if there is a result.
     107 Resident delayed_results: DelayedResultKey(component: HolderId, name: LocalName) => bool;
-    /// The incomplete joins that have a recent result, which its decider's proof has to follow.
-    180 Resident incomplete_joins: IncompleteJoinKey(component: HolderId, name: LocalName) => ();
+    /// The deciders of recent results in a component's incomplete joins, which their proofs have to follow.
+    180 Resident joined_deciders: JoinedDeciderKey(component: HolderId, decider: ComponentId) => ();
     /// The components whose proof needs a barrier: they have resolved a promise that others can follow, or sent to
     /// another shard's.
     108 Lazy deciders: DeciderKey(component: HolderId) => ();

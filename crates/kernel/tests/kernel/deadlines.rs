@@ -23,7 +23,7 @@ use crate::{
 type Label = u64;
 
 const TIMER: Label = u64::MAX;
-const METHODS: [&str; 16] = [
+const METHODS: [&str; 17] = [
     "record",
     "set_timer",
     "send",
@@ -33,6 +33,7 @@ const METHODS: [&str; 16] = [
     "follow",
     "resolve",
     "hold",
+    "call",
     "call_with_retry",
     "monitor",
     "pipeline",
@@ -136,6 +137,11 @@ fn run_method(
             })?;
             watch_promise(guest, result, RETRY_HANDLER, to_record(Slot(resolver)))?;
             return Ok(to_value([Slot(promise)]));
+        }
+        "call" => {
+            let (target, method, reply) = (arguments.slots[0], "hold".into(), ReplyMode::Promise);
+            let send = Syscall::Send { target, method, arguments: Value::null(), reply };
+            return Ok(to_value([Slot(guest.obtain_name(send)?)]));
         }
         "monitor" => {
             let promise = guest.obtain_name(Syscall::Monitor { object: arguments.slots[0] })?;

@@ -83,3 +83,25 @@ fn incomplete_join_holds_only_its_deciders_proof_and_only_until_the_timeout() {
     assert_eq!(scenario.read_labels(), [OTHER_PROOF, PROOF, RESULT]);
     scenario.client.audit_state();
 }
+
+#[test]
+fn relayed_result_in_a_join_holds_its_callees_proof_and_no_other() {
+    let mut scenario = Scenario::with_shards(3);
+    let [escrow, contract, ledger, bank, other] =
+        [2, 3, 3, 3, 3].map(|shard| scenario.spawn_peer(shard));
+    scenario.escrow = escrow;
+    let [result] = scenario.client.call_method::<[Slot; 1]>(escrow.root, "call", contract.root);
+    let [entry, price] = [ledger, bank].map(|decider| scenario.create_promise(decider.root));
+    scenario.call(escrow.root, "join", (vec![result, price], RESULT));
+    watch_monitor(&mut scenario, contract, PROOF);
+    watch_monitor(&mut scenario, other, OTHER_PROOF);
+    scenario.call(contract.root, "follow", entry);
+    scenario.call(ledger.root, "resolve", ());
+    for component in [contract, other] {
+        scenario.client.run_for(Duration::from_secs(1));
+        scenario.call(component.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+    }
+    scenario.client.run_for(Duration::from_secs(3));
+    scenario.call(bank.root, "resolve", ());
+    assert_eq!(scenario.read_labels(), [OTHER_PROOF, RESULT, PROOF]);
+}
