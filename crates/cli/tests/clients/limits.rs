@@ -27,10 +27,13 @@ use crate::{
     support::{TestCluster, assert_contains},
 };
 
-/// The node's `RLIMIT_DATA`. It also counts writable pages that are not resident, such as stacks.
-const MAX_MEMORY_MIB: u64 = 512;
+/// The bound of the node's peak resident memory.
+const MAX_RESIDENT_MIB: u64 = 312;
+/// The node's `RLIMIT_DATA`, which only protects the machine. It also counts 200 to 300 MiB of
+/// writable pages that are not resident, such as stacks and the allocator's returned pages.
+const DATA_LIMIT_MIB: u64 = 1024;
 
-/// Starts a node in which an allocation beyond [`MAX_MEMORY_MIB`] fails, which aborts it, and
+/// Starts a node in which an allocation beyond [`DATA_LIMIT_MIB`] fails, which aborts it, and
 /// deploys `module` as `subject`.
 fn start_capped_node(module: &str) -> TestCluster {
     let cluster = TestCluster::start_with(1, |options| {
@@ -38,7 +41,7 @@ fn start_capped_node(module: &str) -> TestCluster {
         options.node_arguments.push("--core-count=4".into());
     });
     let pid = Pid::from_raw(cluster.nodes.get_pid(NodeId(1)).unwrap().cast_signed());
-    let limit_bytes = Some(MAX_MEMORY_MIB << 20);
+    let limit_bytes = Some(DATA_LIMIT_MIB << 20);
     prlimit(pid, Resource::Data, Rlimit { current: limit_bytes, maximum: limit_bytes }).unwrap();
     cluster.run(&format!("deploy subject {module}"));
     cluster
@@ -57,7 +60,7 @@ fn check_peak_memory(cluster: &TestCluster) {
     let field = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
     let peak_mib = field.parse::<u64>().unwrap() >> 10;
     println!("peak_mib={peak_mib}");
-    assert!(peak_mib <= MAX_MEMORY_MIB);
+    assert!(peak_mib <= MAX_RESIDENT_MIB);
 }
 
 async fn open_channel(cluster: &TestCluster) -> Channel {
@@ -201,7 +204,7 @@ async fn results_that_are_never_discarded_do_not_exhaust_memory() {
         assert!(matches!(response, Response::Settled(Ok(value)) if value.body.len() > 1_000_000));
     };
     // The library owns the session's sequence numbers, and results with keys are never discarded.
-    for index in 2..MAX_MEMORY_MIB + 100 {
+    for index in 2..MAX_RESIDENT_MIB + 300 {
         let (id, command) = (CommandId::Key(index.to_string()), command.clone());
         send_operation(SessionOperation::Submit { id, trace: TraceId(1), command }).await;
     }
