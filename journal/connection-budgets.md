@@ -82,6 +82,12 @@ The timer of heads does not start during a long call.
 | 16,600 idle connections; 4,300 under `ulimit -n 4096` | `/healthz` answers within 30 ms; 5,149 and 1,029 descriptors; peak 118 MiB |
 | A head that never ends | Closed after 30 s |
 
+## The tests' limit
+
+The tests first judged by `RLIMIT_DATA` at 512 MiB. On a loaded machine the test of unfinished frames lost its node in 7 of 107 runs, and at a load of 290 in 7 of 8, which first looked like a leak.
+Samples showed 208 MiB resident and 510 MiB of address space when it aborted. That limit also counts stacks, reserved buffers and the allocator's returned pages, which were at least 199 MiB in each of the seven tests.
+So it had allowed at most 313 MiB of memory, and less by chance. The tests now require a resident peak of at most 312 MiB, and keep a limit of 1,024 MiB only to protect the machine. They no longer bound unused address space at 512 MiB.
+
 ## What remains
 
 Each connection holds about 60 KiB in the libraries' buffers, and more during an unfinished TLS handshake. Only the number of connections bounds that.

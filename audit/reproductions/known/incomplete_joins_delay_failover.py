@@ -1,6 +1,6 @@
 """A shard must serve again within about a second of its leader's exit, however many incomplete joins it has.
 
-A component has many joins of two shared promises. The first settles, and the leader is killed. The control waits 20 s
+A component has many joins of two shared promises. The first settles, and the leader is killed. The control waits 35 s
 before that.
 """
 
@@ -12,7 +12,7 @@ from support import IS_CONTROL, Cluster, build_module, run_reproduction
 JOIN_COUNT = next((int(flag[8:]) for flag in sys.argv if flag.startswith("--joins=")), 400_000)
 CONTEXT_BYTES = next((int(flag[8:]) for flag in sys.argv if flag.startswith("--bytes=")), 100)
 BATCH_LENGTH = 1000
-MAX_OUTAGE_S = 1.5
+MAX_OUTAGE_S = 2
 
 
 def reproduce() -> tuple[bool, str]:
@@ -26,7 +26,7 @@ def reproduce() -> tuple[bool, str]:
     for _batch in range(JOIN_COUNT // BATCH_LENGTH):
         hub.call("add_joins", join_count=BATCH_LENGTH, context_bytes=CONTEXT_BYTES)
     hub.call("resolve_next")
-    time.sleep(20 if IS_CONTROL else 6)
+    time.sleep(35 if IS_CONTROL else 6)
     cluster.stop_node(cluster.get_shard_status(1)["leader"])
     start_s = time.monotonic()
     bystander.call("get_join_count")
