@@ -111,14 +111,11 @@ pub trait HandlerInput: Sized {
 
 /// A value of the wrong type is another component's fault, so it must not trap this one.
 fn decode_outcome<T: Data>(outcome: abi::Outcome) -> Outcome<T> {
-    let value = outcome?;
-    decode_untrusted_value(|| {
-        decode_value(&value).map_err(|error| {
-            // The error can quote the value, and the handler may store or log it.
-            let mut message = error.to_string();
-            message.truncate(message.floor_char_boundary(MAX_TEXT_BYTES));
-            Rejection::new(Reason::InvalidResult { message }, Vec::new())
-        })
+    decode_value(&outcome?).map_err(|error| {
+        // The error can quote the value, and the handler may store or log it.
+        let mut message = error.to_string();
+        message.truncate(message.floor_char_boundary(MAX_TEXT_BYTES));
+        Rejection::new(Reason::InvalidResult { message }, Vec::new())
     })
 }
 
@@ -141,7 +138,8 @@ impl HandlerInput for () {
 impl<T: Data> HandlerInput for Outcome<T> {
     fn from_outcomes(outcomes: Vec<abi::Outcome>) -> Self {
         let [outcome] = convert_to_array(outcomes);
-        decode_outcome(outcome)
+        // A join traps instead, because valid values can exceed a limit together.
+        decode_untrusted_value(|| decode_outcome(outcome))
     }
 
     fn describe_outcomes(collector: &mut LayoutCollector) -> TypeIndex {
