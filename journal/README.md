@@ -44,7 +44,7 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | Answers to keyed calls | [equal arguments conflict](equal-arguments-conflict.md), [key conflict after release](key-conflict-after-release.md), [refused resend](refused-resend.md), [stored invalid refusal](stored-invalid-refusal.md), [fetch overtakes keyed call](fetch-overtakes-keyed-call.md), [forgotten key waiters](forgotten-key-waiters.md), [outage refuses keyed call](outage-refuses-keyed-call.md), [outcome of reused key](outcome-of-reused-key.md), [repeat after deploy](repeat-after-deploy.md), [former shard blocks repeat](former-shard-blocks-repeat.md), [release overtakes keyed call](release-overtakes-keyed-call.md), [key expires in former shard](key-expires-in-former-shard.md), [stale session repeats call](stale-session-repeats-call.md), [conflict reads as lost shard](conflict-reads-as-lost-shard.md), [lost shard denies keyed call](lost-shard-denies-keyed-call.md), [pipelined repeat behind large requests](pipelined-repeat-behind-large-requests.md), [replaced shard denies keyed call](replaced-shard-denies-keyed-call.md), [repeat during deploy](repeat-during-deploy.md), [None key conflict](none-key-conflict.md), [session limit refuses stored key](session-limit-refuses-stored-key.md), [unavailable shard denies a key](unavailable-shard-denies-key.md) |
 | Sessions | [reused sequence numbers](reused-sequence-numbers.md), [reopened session timeout](reopened-session-timeout.md), [raw gRPC races](raw-grpc-races.md), [abandoned http watches](abandoned-http-watches.md), [abandoned calls leak sessions](abandoned-calls-leak-sessions.md), [imports block session](imports-block-session.md), [delayed session open](delayed-session-open.md), [recount misreads receipt](recount-misreads-receipt.md), [empty session key](empty-session-key.md) |
 | Rust client | [cleanup of shared sessions](cleanup-of-shared-sessions.md), [dropped client cancels calls](dropped-client-cancels-calls.md), [starved keep-alive](starved-keep-alive.md), [slow link](slow-link.md), [drop after release](drop-after-release.md), [drop releases keyed result](drop-releases-keyed-result.md), [argument map](rust-argument-map.md), [imports block session](rust-imports-block-session.md), [call output failure](call-output-failure.md), [drop releases unread import](drop-releases-unread-import.md) |
-| Python client | [keyed session exit](python-keyed-session-exit.md), [fenced python discards](fenced-python-discards.md), [missing key](python-missing-key.md), [pending operations](python-pending-operations.md), [interrupt](python-interrupt.md), [fork](python-fork.md), [cancelled await](python-cancelled-await.md), [token unknown to one node](token-unknown-to-one-node.md), [stale node of two](stale-node-of-two.md), [python reopen discards pending result](python-reopen-discards-pending-result.md), [python predecessor results](python-predecessor-results.md), [pending import blocks release](pending-import-blocks-release.md), [python reopen fences keyed call](python-reopen-fences-keyed-call.md), [dataclass fields](python-dataclass-fields.md), [close hides unsaved calls](python-close-hides-unsaved-calls.md), [left session keys](python-left-session-keys.md), [python dropped session](python-dropped-session.md), [python mapping dataclass](python-mapping-dataclass.md), [python nested sets](python-nested-sets.md), [UserDict dataclass](python-user-dict-dataclass.md), [close hides refused calls](python-close-hides-refused-calls.md), [route resets hold a client](route-resets-hold-python.md) |
+| Python client | [keyed session exit](python-keyed-session-exit.md), [fenced python discards](fenced-python-discards.md), [missing key](python-missing-key.md), [pending operations](python-pending-operations.md), [interrupt](python-interrupt.md), [fork](python-fork.md), [cancelled await](python-cancelled-await.md), [token unknown to one node](token-unknown-to-one-node.md), [stale node of two](stale-node-of-two.md), [python reopen discards pending result](python-reopen-discards-pending-result.md), [python predecessor results](python-predecessor-results.md), [pending import blocks release](pending-import-blocks-release.md), [python reopen fences keyed call](python-reopen-fences-keyed-call.md), [dataclass fields](python-dataclass-fields.md), [close hides unsaved calls](python-close-hides-unsaved-calls.md), [left session keys](python-left-session-keys.md), [python dropped session](python-dropped-session.md), [python mapping dataclass](python-mapping-dataclass.md), [python nested sets](python-nested-sets.md), [UserDict dataclass](python-user-dict-dataclass.md), [close hides refused calls](python-close-hides-refused-calls.md), [route resets hold a client](route-resets-hold-python.md), [an unavailable shard stalls a client](unavailable-shard-stalls-python.md) |
 | Founding and sole voters | [reinstalled founders](reinstalled-founders.md), [old sole voter](old-sole-voter.md), [undetected copies](undetected-copies.md), [unstarted node](unstarted-node.md), [first election count](first-election-count.md) |
 | Membership and routing | [two voter disk loss](two-voter-disk-loss.md), [recreated voter](recreated-voter.md), [unknown peer addresses](unknown-peer-addresses.md), [client endpoints](client-endpoints.md), [relayed responses](relayed-responses.md), [cut-off node holds HTTP](cut-off-node-holds-http.md), [delayed control requests](delayed-control-requests.md), [stale map answers](stale-map-answers.md), [move across failed link](move-across-failed-link.md) |
 | `vouch` | [vouch on old disk](vouch-on-old-disk.md), [vouch on copied sole voter](vouch-on-copied-sole-voter.md), [vouch without permit](vouch-without-permit.md), [vouch of release 0.2](vouch-of-release-0.2.md), [refused overrides](refused-overrides.md), [delayed vouch](delayed-vouch.md) |
