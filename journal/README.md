@@ -35,7 +35,7 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | Timers | [timeout before payment](timeout-before-payment.md), [poll misses payment](poll-misses-payment.md), [poll delays short timer](poll-delays-short-timer.md), [late timers](late-timers.md), [barrier starvation](barrier-starvation.md), [poll misses forwarded result](poll-misses-forwarded-result.md), [paused leader service time](paused-leader-service-time.md), [large commits stop timers](large-commits-stop-timers.md), [stall renews sessions](stall-renews-sessions.md), [long chain holds timers](long-chain-holds-timers.md), [chunked backlog](chunked-backlog.md), [failover ends a backlog wait](failover-ends-backlog-wait.md) |
 | Retries and credit | [accumulating back-off](accumulating-backoff.md), [relayed upgrade rejection](relayed-upgrade-rejection.md), [rebuilt retries](rebuilt-retries.md), [cycle credit](cycle-credit.md), [shared lane credit](shared-lane-credit.md), [gaps after a refusal](gaps-after-a-refusal.md), [joined retry back-off](joined-retry-backoff.md), [credit cycle through promise](credit-cycle-through-promise.md), [retry hides unknown outcome](retry-hides-unknown-outcome.md), [retry hides outcome behind pipeline](retry-hides-outcome-behind-pipeline.md), [retry in cycle](retry-in-cycle.md), [retry error reads as unknown](retry-error-reads-as-unknown.md), [proofs multiply retries](proofs-multiply-retries.md), [backoff refuses upgrade](backoff-refuses-upgrade.md), [proofs rescan rejections](proofs-rescan-rejections.md) |
 | Quotas | [client memory](client-memory.md), [outcomes above the quota](outcomes-above-the-quota.md), [reservation deadlock](reservation-deadlock.md), [stored result quota](stored-result-quota.md), [deploy at client quota](deploy-at-client-quota.md), [hang at reply budget](hang-at-reply-budget.md), [fetches exhaust reply budget](fetches-exhaust-reply-budget.md), [calls hang far above quota](calls-hang-far-above-quota.md), [outcomes fill small disk](outcomes-fill-small-disk.md) |
-| Dead letters | [a large join skipped suspension](large-join-skips-suspension.md), [invalid arguments caused suspension](invalid-arguments-suspend.md), [dead letter contents](dead-letter-contents.md), [redelivery order](redelivery-order.md), [redelivered spawn](redelivered-spawn.md), [listed dead letters](listed-dead-letters.md), [redelivered pipelined spawn](redelivered-pipelined-spawn.md), [termination drops failed handler](termination-drops-failed-handler.md), [a redelivery under 0.2](redelivery-under-release-0-2.md), [a leg sent under 0.2](leg-sent-under-release-0-2.md), [fitting arguments suspend](fitting-arguments-suspend.md), [arguments suspend a large state](arguments-suspend-large-state.md), [refusal stops redelivery](refusal-stops-redelivery.md), [one-way tail call](one-way-tail-call.md), [dead letters fill a router's quota](router-dead-letter-quota.md), [a costly result suspends](costly-result-suspends.md), [a decoded join skips suspension](decoded-join-skips-suspension.md) |
+| Dead letters | [a large join skipped suspension](large-join-skips-suspension.md), [invalid arguments caused suspension](invalid-arguments-suspend.md), [dead letter contents](dead-letter-contents.md), [redelivery order](redelivery-order.md), [redelivered spawn](redelivered-spawn.md), [listed dead letters](listed-dead-letters.md), [redelivered pipelined spawn](redelivered-pipelined-spawn.md), [termination drops failed handler](termination-drops-failed-handler.md), [a redelivery under 0.2](redelivery-under-release-0-2.md), [a leg sent under 0.2](leg-sent-under-release-0-2.md), [fitting arguments suspend](fitting-arguments-suspend.md), [arguments suspend a large state](arguments-suspend-large-state.md), [refusal stops redelivery](refusal-stops-redelivery.md), [one-way tail call](one-way-tail-call.md), [dead letters fill a router's quota](router-dead-letter-quota.md), [a costly result suspends](costly-result-suspends.md), [a costly error suspends](costly-error-suspends.md), [a decoded join skips suspension](decoded-join-skips-suspension.md) |
 | Upgrade checks | [idle records](idle-records.md), [changed messages](changed-messages.md), [misplaced fields](misplaced-fields.md), [skipped migrations](skipped-migrations.md), [migration by another type](migration-by-another-type.md), [shared entry defaults](shared-entry-defaults.md), [root replaces object](root-replaces-object.md), [clock defaults](clock-defaults.md), [growth after rollback](growth-after-rollback.md), [hidden types](hidden-types.md), [swapped positional fields](swapped-positional-fields.md), [root kind rollback](root-kind-rollback.md), [promised arguments](promised-arguments.md), [shared key variants](shared-key-variants.md), [trapping defaults](trapping-defaults.md), [extended defaults](extended-defaults.md), [variant rollback remedy](variant-rollback-remedy.md), [modules deployed under 0.2](modules-deployed-under-0-2.md), [renamed field in default](renamed-field-in-default.md), [strict promised arguments](strict-promised-arguments.md), [large records block rebuild](large-records-block-rebuild.md), [promised field moved](promised-field-moved.md), [defaults of invalid modules](defaults-of-invalid-modules.md), [large defaults](large-defaults.md), [large parameter defaults](large-parameter-defaults.md), [clock container default](clock-container-default.md), [derived default refused](derived-default-refused.md), [root moved after rollback](root-moved-after-rollback.md), [`None` key after a rollback](none-key-after-rollback.md), [root swapped after rollback](root-swapped-after-rollback.md), [extended large default refused](extended-large-default-refused.md), [tail call errors](tail-call-errors.md), [uncompared defaults](uncompared-defaults.md), [default changes between samples](default-changes-between-samples.md), [omitted default field changes](omitted-default-field-changes.md), [suspended default blocks upgrade](suspended-default-blocks-upgrade.md), [panicking default blocks upgrade](panicking-default-blocks-upgrade.md), [old watcher blocks upgrades](old-watcher-blocks-upgrades.md), [entry bound to root](entry-bound-to-root.md), [root slot count](root-slot-count.md), [one default blocks migrate](one-default-blocks-migrate.md), [migration omits handler marker](migration-omits-handler-marker.md), [migration reads root](migration-reads-root.md), [boxed default blocks migrate](boxed-default-blocks-migrate.md), [nested map blocks migrate](nested-map-blocks-migrate.md), [impossible rebuild advice](impossible-rebuild-advice.md), [clock default behind a syscall](clock-default-behind-syscall.md), [revoked object not recorded](revoked-object-not-recorded.md), [migration by a previous type](migration-by-previous-type.md) |
 | SDK, testkit and examples | [ambiguous encodings](ambiguous-encodings.md), [wrapping modules](wrapping-modules.md), [testkit upgrade points](testkit-upgrade-points.md), [testkit cpu limit](testkit-cpu-limit.md), [settlement traps](settlement-traps.md), [escrow on lost contract](escrow-on-lost-contract.md) |
 | Deployments and rollouts | [interrupted deploy](interrupted-deploy.md), [repeated upgrade](repeated-upgrade.md), [rollout rollback](rollout-rollback.md), [rollout soak](rollout-soak.md), [deploy retry loop](deploy-retry-loop.md), [delayed reservation](delayed-reservation.md), [deploy after termination](deploy-after-termination.md), [deploy timeout while finishing](deploy-timeout-while-finishing.md), [deploy repeats successful run](deploy-repeats-successful-run.md), [delayed name binding](delayed-name-binding.md), [skipped target hides traps](skipped-target-hides-traps.md), [closed pipe repeats rollback](closed-pipe-repeats-rollback.md), [batch starts after abort](batch-starts-after-abort.md), [exiting canary reads as idle](exiting-canary-reads-as-idle.md) |

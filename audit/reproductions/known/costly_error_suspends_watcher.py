@@ -1,0 +1,30 @@
+"""A counterparty's error must not suspend a watcher that has `on_trap = suspend`.
+
+The counterparty fails with 300 KB that take over 32 MiB when `get_error` decodes them. The control's error is a tenth
+as large.
+"""
+
+from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
+
+
+def reproduce():
+    module, cluster = build_module("costly_error"), Cluster(1)
+    for name in ("escrow", "peer"):
+        cluster.deploy_component(name, module)
+    line_count = 30_000 if IS_CONTROL else 300_000
+    cluster.call_method("escrow", "request_statement", peer=refer_to("peer"), line_count=line_count)
+
+    def find_suspension(name):
+        lines = cluster.run_command("inspect", name).stdout.splitlines()
+        return next((line for line in lines if "suspended" in line), None)
+
+    def get_events():
+        result = cluster.run_command("call", "escrow", "get_events", "--timeout", 2)
+        return result.exit_code == 0 and result.parse_json()
+
+    outcome = wait_until(lambda: find_suspension("escrow") or get_events(), 30)
+    assert outcome, f"the handler did not run: {find_suspension('peer')=}"
+    return find_suspension("escrow"), f"{outcome=}"
+
+
+run_reproduction(reproduce)
