@@ -250,7 +250,9 @@ class RequestQueue:
 
     def get_deadline(self, now: float) -> float:
         send_times = (lane.resume_time for lane in self.lanes.values() if self.can_send(lane, now))
-        return min(self.fetch_time, self.ack_deadline, *send_times)
+        # An expired `ack_deadline` stays set until the next stream is open.
+        ack_deadline = self.ack_deadline if now < self.ack_deadline else math.inf
+        return min(self.fetch_time, ack_deadline, *send_times)
 
 
 class Dispatcher:

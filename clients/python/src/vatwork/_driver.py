@@ -8,6 +8,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future
 from queue import Empty, SimpleQueue
 from typing import cast
 
@@ -26,6 +27,11 @@ REFUSAL_TIMEOUT_S = 2.0
 CLOSING_TIMEOUT_S = 2.0
 
 Event = Submission | tuple[Stream, ServerFrame | VatworkError] | None
+
+
+def close_unused_stream(stream: Future[Stream]) -> None:
+    if stream.exception() is None:
+        stream.result().close()
 
 
 class Driver:
@@ -49,6 +55,8 @@ class Driver:
         self._final_error: VatworkError | None = None
         self._submission_lock = threading.Lock()
         self._stream = self._open_stream()
+        self._next_stream: Future[Stream] | None = None
+        """Opens on another thread after an ack timeout, while `_stream` serves other sessions."""
         self._thread = threading.Thread(target=self._run, name="vatwork-driver", daemon=True)
         self._thread.start()
 
@@ -98,6 +106,8 @@ class Driver:
             final_error = error
         finally:
             self._stream.close()
+            if self._next_stream:
+                self._next_stream.add_done_callback(close_unused_stream)
             # In submission order, so that a session's `close` fails after its earlier commands.
             self._dispatcher.fail_submissions(final_error)
             with self._submission_lock:
@@ -118,8 +128,24 @@ class Driver:
             deadline = min(maintenance_time, self._dispatcher.get_deadline(now))
             for event in self._take_events(max(0, deadline - now)):
                 self._handle_event(event)
-            if self._dispatcher.is_stalled(time.monotonic()):
-                self._replace_stream()
+            if self._next_stream:
+                if self._next_stream.done():
+                    self._replace_stream()
+            elif self._dispatcher.is_stalled(time.monotonic()):
+                self._next_stream = Future()
+                threading.Thread(
+                    target=self._open_next_stream,
+                    args=(self._next_stream,),
+                    name="vatwork-connector",
+                    daemon=True,
+                ).start()
+
+    def _open_next_stream(self, next_stream: Future[Stream]) -> None:
+        try:
+            next_stream.set_result(self._open_stream())
+        except Exception as error:
+            next_stream.set_exception(error)
+        self._events.put(None)
 
     def _take_events(self, timeout_s: float) -> list[Event]:
         try:
@@ -143,6 +169,11 @@ class Driver:
     def _replace_stream(self) -> None:
         self._stream.close()
         self._dispatcher.handle_stream_loss(time.monotonic())
+        next_stream, self._next_stream = self._next_stream, None
+        if next_stream:
+            with contextlib.suppress(UnreachableError, UnauthenticatedError):
+                self._stream = next_stream.result()
+                return
         refusal_deadline = math.inf
         while not self._is_closing.wait(RECONNECT_DELAY_S):
             try:
