@@ -9,7 +9,7 @@ which the handler passed on with `resolver.settle`. `resume` trapped again in bo
 `Rejection::into_error` keeps every cause and adds a text, so a rejection that just fit in the callee's result exceeds the 2 MiB of a syscall.
 
 **Fix.** The SDK sets the same flag while it decodes a value. The kernel then delivers the notification once more, with `InvalidResult` instead of the value.
-A join becomes a dead letter instead, because replacing all of its values would lose the valid ones. `into_error` replaces the largest errors by a text until the rest fit.
+A join [still traps](decoded-join-skips-suspension.md), because replacing all of its values would lose the valid ones. `into_error` replaces the largest errors by a text until the rest fit.
 
 **A first attempt** repeated a notification after every `InvalidArguments`. The simulator showed that this changes the ABI for a guest that returns it by itself.
 

@@ -7,6 +7,8 @@ Before the fix for [costly results](costly-result-suspends.md) the escrow was su
 
 **Cause.** `decode_outcome` attributes a trap to the value, also in a join. The engine reports `InvalidArguments`, and `finish_event` applies the trap policy only to `Trapped`.
 
-**Open.** No fix was attempted. For a join, the kernel could treat that completion as a trap.
+**Fix.** The SDK sets the decoding flag only for a handler of one `Outcome`. A join that exceeds a limit traps, so the trap policy applies.
 
-**Test.** `known/decoded_join_skips_suspension`, an expected failure.
+**Cost.** One costly result in a join can suspend its watcher, as in release 0.2.
+
+**Test.** `known/decoded_join_skips_suspension`.

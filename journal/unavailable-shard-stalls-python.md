@@ -8,6 +8,8 @@ Before the fix for [route resets](route-resets-hold-python.md), none took over 0
 **Cause.** A reset no longer restarts or doubles the timeout, so the client changes nodes every few seconds for the whole outage.
 `_replace_stream` closes the working stream first, and then waits `CONNECT_TIMEOUT_S` for each silent node in its rotation.
 
-**Open.** No fix was attempted. The client could keep a stream that still delivers responses until the next one is open.
+**Fix.** After an acknowledgement's timeout, another thread opens the next stream. The driver uses the current stream until then.
 
-**Test.** `known/unavailable_shard_stalls_python_client`, an expected failure.
+**Cost.** One more thread and connection meanwhile. The client still changes nodes throughout the outage, and resends its unanswered requests each time.
+
+**Test.** `known/unavailable_shard_stalls_python_client`.
