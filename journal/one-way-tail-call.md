@@ -14,7 +14,11 @@ The guest ABI said that nobody watches this promise, but [concepts](../docs/conc
 
 **Option not taken.** Keeping the whole message would allow a redelivery, but that would repeat a method that has committed. Its counts could also keep the object alive that holds the resolver.
 
-**Limit.** A resolver that was taken before this fix has no row. One that is lost with another shard leaves its row, and no letter. The second is known only from reading the code.
+**Limit.** A resolver that was taken before this fix has no row.
+
+**A resolver in a lost shard.** A model found with simulator seed 6,746 that the row then stayed for ever, and left no letter. A replacement rejects each pending promise without a surviving resolver,
+but `list_orphaned_promises` read only promise records. It now also reads these rows.
 
 **Tests.** `failed_tail_call_of_a_one_way_message_is_a_dead_letter_of_its_callee`, `rejected_result_of_a_one_way_message_is_a_dead_letter_that_is_not_redelivered`,
+`result_of_a_one_way_message_is_a_dead_letter_only_if_its_resolver_is_in_the_lost_shard`,
 and `known/tail_call_drops_one_way_failure`, also with `--promise` or `--handler`. `state/one_way_result_from_release_0_2` is an expected failure.

@@ -158,6 +158,14 @@ On `5ebd915`, which simulates forced recovery, four of those seeds failed. All w
 On `9ffa241`, all of seeds 0 to 39,999 passed, 12 of them for safety only.
 On `834f90b`, [three of 15,000 failed](failing-simulator-seeds.md). On `48cac08`, all of seeds 0 to 14,999 passed.
 
+On `4b7ea68`, four of seeds 0 to 14,999 failed.
+
+- 6,746: a shard's replacement [did not reject the result of a one-way message](one-way-tail-call.md), whose row leaked. This is fixed.
+- 5,054: a spawn message was still stored. The simulator was wrong: the spawn had run, but in log entries of 256 bytes over a slow link its
+  commit came 130 ms after the second idle check. Idle now also requires that each kernel's log is committed.
+- 2,891 and 10,545 still fail the progress check. They send messages of 100 KB in chunks of 512 bytes, and are still advancing at the timeout
+  of 180 s. Both pass with a timeout of 900 s. The timeout is unchanged.
+
 ## Cost
 
 The aim was 50 ms of CPU time for a seed. The first version took 69 to 87 ms, and 100 ms once it had long promise queues and slow

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Longer than a kernel delays a commit, so a cluster that was idle at two consecutive checks, with
-/// no delivery between them, has committed everything.
+/// no delivery between them and no uncommitted log entry at either, has committed everything.
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a cluster that has lost a disk gets to repair itself before an operator looks at it.
 pub const OPERATOR_DELAY: Duration = Duration::from_secs(40);
@@ -190,6 +190,17 @@ impl Simulation {
             .sum()
     }
 
+    /// A kernel's statistics include its uncommitted batches, whose replication over a slow link can
+    /// exceed [`CHECK_INTERVAL`].
+    fn find_uncommitted_entries(&self) -> Option<String> {
+        let statuses = self.workload.cluster.get_statuses().into_values();
+        let ReplicaSummary { shard, commit_index, last_index, .. } =
+            statuses.flat_map(|status| status.replicas).find(|replica| {
+                replica.statistics.is_some() && replica.commit_index < replica.last_index
+            })?;
+        Some(format!("shard={shard} has commit_index={commit_index} last_index={last_index}"))
+    }
+
     fn find_pending_work(&self) -> Option<String> {
         let statistics = self.list_statistics();
         if statistics.len() + 1 != self.workload.cluster.get_map().shards.len() {
@@ -200,6 +211,7 @@ impl Simulation {
         });
         busy_shard
             .map(|statistics| format!("{statistics:?}"))
+            .or_else(|| self.find_uncommitted_entries())
             .or_else(|| self.workload.find_outstanding_request())
             .or_else(|| {
                 self.workload

@@ -13,7 +13,10 @@ mod trees;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{identity::PromiseId, storage::schema::get_table_name};
+use crate::{
+    identity::PromiseId,
+    storage::schema::{OneWayResultKey, get_table_name},
+};
 use graph::{Fact, Node, ReferenceGraph};
 use reachability::AdjacencyTable;
 use recount::ShardAuditor;
@@ -115,6 +118,10 @@ fn build_graph(
 /// The pending promises whose resolver is in none of these shards, nor in their outboxes.
 pub(crate) fn list_orphaned_promises(readers: &Readers, sorter: Box<dyn Sorter>) -> Vec<PromiseId> {
     let (mut pending, mut resolvable) = (BTreeSet::new(), BTreeSet::new());
+    // The result of a one-way message has no promise record, so it is not a `PendingPromise`.
+    for reader in readers.values() {
+        visit_rows(*reader, |OneWayResultKey(promise), _| pending.extend([promise]));
+    }
     build_graph(readers, sorter, &mut Findings::new(0)).visit_facts(|node, fact, _| {
         match (node, fact) {
             (Node::Promise(_, promise), Fact::PendingPromise) => pending.extend([promise]),

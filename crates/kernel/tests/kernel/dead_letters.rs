@@ -5,7 +5,11 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_types::{inspect::*, session::Command};
 
-use crate::{channels::read_log, support::*};
+use crate::{
+    channels::read_log,
+    lost_shards::{lose_shard, replace_shard},
+    support::*,
+};
 
 /// Spawns a service whose `add` method and handlers trap while `is_failing` is set.
 fn spawn_failing_service(client: &mut Client, is_failing: Rc<Cell<bool>>) -> Spawned {
@@ -167,4 +171,40 @@ fn undecodable_value_reaches_its_handler_as_an_invalid_result() {
     client.run_until_idle();
     assert!(is_outcome_unknown.get() && client.list_dead_letters(root).is_empty());
     client.audit_state();
+}
+
+#[test]
+fn result_of_a_one_way_message_is_a_dead_letter_only_if_its_resolver_is_in_the_lost_shard() {
+    let mut client = Client::new(3);
+    let run_event = |guest: &mut Guest, event: Event| match event {
+        Event::Message { method, arguments, .. } if method == "call_many" => {
+            let Slot(target) = from_value(&arguments);
+            let arguments = to_value(Slot(guest.obtain_name(Syscall::TakeResolver)?));
+            let (method, reply) = ("echo".into(), ReplyMode::OneWay);
+            guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
+            Ok(Completion::Return(Value::null()))
+        }
+        Event::Message { method, arguments, .. } if method == "flood" => {
+            let (target, method, reply) = (guest.root, "call_many".into(), ReplyMode::OneWay);
+            guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
+            Ok(Completion::Return(Value::null()))
+        }
+        event => run_service(guest, event),
+    };
+    let module = client.engine.register_module(create_service_manifest(1), run_event);
+    let [surviving_router, orphaned_router] = [2, 3].map(|shard| {
+        let router = from_value::<Spawned>(&client.try_spawn(1, module, ()).unwrap()).root;
+        let holder = client.spawn_service(shard);
+        client.call_method::<()>(holder.admin, SUSPEND, ());
+        client.call_method::<()>(router, "flood", holder.root);
+        router
+    });
+    lose_shard(&mut client);
+    replace_shard(&mut client);
+
+    assert_eq!(client.list_dead_letters(surviving_router).len(), 0);
+    let letters = client.list_dead_letters(orphaned_router);
+    assert_eq!(letters.len(), 1, "{letters:?}");
+    assert_eq!(letters[0].entry_point, "call_many");
+    assert_eq!(client.audit_state().table_row_counts.get("one_way_results"), Some(&1));
 }
