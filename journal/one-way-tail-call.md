@@ -10,7 +10,8 @@ The guest ABI said that nobody watches this promise, but [concepts](../docs/conc
 
 **Fix.** A tail call in such a delivery is sent one-way, so its failure is an ordinary dead letter. Otherwise the commit stores a row for the promise, and its rejection leaves a letter of the router.
 
-**Cost.** That row, and one more lookup for each result that nobody holds. Every rejection counts, also that of a dropped resolver, an upgrade or a termination.
+**Cost.** That row, and one more lookup for each result that nobody holds. The rejection of a dropped resolver or an upgrade counts too.
+At first so did the router's own termination. That left a letter for each trade of a terminated contract, and failed three tests of the settlement example.
 
 **Option not taken.** Keeping the whole message would allow a redelivery, but that would repeat a method that has committed. Its counts could also keep the object alive that holds the resolver.
 

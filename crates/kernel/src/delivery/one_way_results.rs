@@ -4,7 +4,7 @@
 //! counts could keep the result's own resolver alive.
 
 use serde::{Deserialize, Serialize};
-use vatwork_abi::Outcome;
+use vatwork_abi::{Outcome, Reason};
 use vatwork_types::TraceId;
 
 use super::routing::create_plain_value;
@@ -53,6 +53,11 @@ impl Kernel {
         else {
             return;
         };
+        // The termination of `component` ends its pending work, and is not a failure of the message.
+        let proof = Identity::Proof(component.to_component(self.shard));
+        if rejection.reason == (Reason::Terminated { proof }) {
+            return;
+        }
         let arguments = create_plain_value(&format!(
             "not kept: the message of sender={sender} ran, and its deferred result was rejected"
         ));
