@@ -31,7 +31,7 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 
 | Topic | Entries |
 |---|---|
-| Order of proofs and messages | [proof before a join](proof-before-join.md), [proof before a join after a failover](proof-before-join-after-failover.md), [serialized held proofs](serialized-held-proofs.md), [join stops timers](join-stops-timers.md), [joins delay failover](joins-delay-failover.md), [proof behind results](proof-behind-results.md), [outcome barrier](outcome-barrier.md), [job pipeline withholds proof](job-pipeline-withholds-proof.md), [retried result order](retried-result-order.md), [joined result order](joined-result-order.md), [trapped proof order](trapped-proof-order.md), [pipelined message order](pipelined-message-order.md), [send to resolved promise](send-to-resolved-promise.md), [send to unwatched promise](send-to-unwatched-promise.md), [leg to unresolved promise](leg-to-unresolved-promise.md), [promise chain limit](promise-chain-limit.md), [long chain failover order](long-chain-failover-order.md), [exit after resolved chain](exit-after-resolved-chain.md), [delayed follower](delayed-follower.md), [relayed proof](relayed-proof.md), [held result order](held-result-order.md), [relayed proof before join](relayed-proof-before-join.md), [leg to resolved promise](leg-to-resolved-promise.md), [joined proof order](joined-proof-order.md), [final error order](final-error-order.md), [queued proof order](queued-proof-order.md), [result with proof order](result-with-proof-order.md), [final messages block senders](final-messages-block-senders.md), [final messages block proofs](final-messages-block-proofs.md), [late subscriptions withhold a proof](late-subscriptions-withhold-proof.md), [slow links withhold a proof](slow-links-withhold-proof.md), [leg to answered call](leg-to-answered-call.md), [leg to resolved chain](leg-to-resolved-chain.md), [back-off of release 0.2](backoff-of-release-0-2.md), [relayed settled result](relayed-settled-result.md), [relayed result with proof](relayed-result-with-proof.md), [follower after poll](follower-after-poll.md), [leg to delayed answer](leg-to-delayed-answer.md), [advancing chains withhold a proof](advancing-chains-withhold-proof.md) |
+| Order of proofs and messages | [proof before a join](proof-before-join.md), [proof before a join after a failover](proof-before-join-after-failover.md), [proof before a join of a follower](proof-before-join-of-follower.md), [later results extend a join](later-results-extend-join-timeout.md), [serialized held proofs](serialized-held-proofs.md), [join stops timers](join-stops-timers.md), [joins delay failover](joins-delay-failover.md), [proof behind results](proof-behind-results.md), [outcome barrier](outcome-barrier.md), [job pipeline withholds proof](job-pipeline-withholds-proof.md), [retried result order](retried-result-order.md), [joined result order](joined-result-order.md), [trapped proof order](trapped-proof-order.md), [pipelined message order](pipelined-message-order.md), [send to resolved promise](send-to-resolved-promise.md), [send to unwatched promise](send-to-unwatched-promise.md), [leg to unresolved promise](leg-to-unresolved-promise.md), [promise chain limit](promise-chain-limit.md), [long chain failover order](long-chain-failover-order.md), [exit after resolved chain](exit-after-resolved-chain.md), [delayed follower](delayed-follower.md), [relayed proof](relayed-proof.md), [held result order](held-result-order.md), [relayed proof before join](relayed-proof-before-join.md), [leg to resolved promise](leg-to-resolved-promise.md), [joined proof order](joined-proof-order.md), [final error order](final-error-order.md), [queued proof order](queued-proof-order.md), [result with proof order](result-with-proof-order.md), [final messages block senders](final-messages-block-senders.md), [final messages block proofs](final-messages-block-proofs.md), [late subscriptions withhold a proof](late-subscriptions-withhold-proof.md), [slow links withhold a proof](slow-links-withhold-proof.md), [leg to answered call](leg-to-answered-call.md), [leg to resolved chain](leg-to-resolved-chain.md), [back-off of release 0.2](backoff-of-release-0-2.md), [relayed settled result](relayed-settled-result.md), [relayed result with proof](relayed-result-with-proof.md), [follower after poll](follower-after-poll.md), [leg to delayed answer](leg-to-delayed-answer.md), [advancing chains withhold a proof](advancing-chains-withhold-proof.md) |
 | Timers | [timeout before payment](timeout-before-payment.md), [poll misses payment](poll-misses-payment.md), [poll delays short timer](poll-delays-short-timer.md), [late timers](late-timers.md), [barrier starvation](barrier-starvation.md), [poll misses forwarded result](poll-misses-forwarded-result.md), [paused leader service time](paused-leader-service-time.md), [large commits stop timers](large-commits-stop-timers.md), [stall renews sessions](stall-renews-sessions.md), [long chain holds timers](long-chain-holds-timers.md), [chunked backlog](chunked-backlog.md), [failover ends a backlog wait](failover-ends-backlog-wait.md) |
 | Retries and credit | [accumulating back-off](accumulating-backoff.md), [relayed upgrade rejection](relayed-upgrade-rejection.md), [rebuilt retries](rebuilt-retries.md), [cycle credit](cycle-credit.md), [shared lane credit](shared-lane-credit.md), [gaps after a refusal](gaps-after-a-refusal.md), [joined retry back-off](joined-retry-backoff.md), [credit cycle through promise](credit-cycle-through-promise.md), [retry hides unknown outcome](retry-hides-unknown-outcome.md), [retry hides outcome behind pipeline](retry-hides-outcome-behind-pipeline.md), [retry in cycle](retry-in-cycle.md), [retry error reads as unknown](retry-error-reads-as-unknown.md), [proofs multiply retries](proofs-multiply-retries.md), [backoff refuses upgrade](backoff-refuses-upgrade.md), [proofs rescan rejections](proofs-rescan-rejections.md) |
 | Quotas | [client memory](client-memory.md), [outcomes above the quota](outcomes-above-the-quota.md), [reservation deadlock](reservation-deadlock.md), [stored result quota](stored-result-quota.md), [deploy at client quota](deploy-at-client-quota.md), [hang at reply budget](hang-at-reply-budget.md), [fetches exhaust reply budget](fetches-exhaust-reply-budget.md), [calls hang far above quota](calls-hang-far-above-quota.md), [outcomes fill small disk](outcomes-fill-small-disk.md) |

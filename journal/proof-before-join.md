@@ -8,7 +8,7 @@ In 79 cases the other call was still pending. In one it had already run, which f
 
 **Cause.** A proof followed only the notifications that were queued when it arrived, and a join is queued when its last member settles.
 
-**Fix.** A result in an incomplete join counts as a pending watch for the proofs of its callee and its first decider, by whatever route they arrive. It keeps the number of its subscription, so a result that
+**Fix.** A result in an incomplete join counts as a pending watch for the proofs of its callee, its decider and its followers, by whatever route they arrive. It keeps the number of its subscription, so a result that
 arrives after the proof holds it too. A row tells a new leader whose proofs to hold.
 The first version [held unrelated proofs](serialized-held-proofs.md), [stopped timers](join-stops-timers.md) and [delayed failovers](joins-delay-failover.md).
 

@@ -16,7 +16,7 @@ from support import IS_CONTROL, run_scenario, start_cluster
 from vatwork import Client, errors
 
 SHARD_COUNT = 5
-RETENTION_S, PAUSE_S = 60, 80
+RETENTION_S, PAUSE_S = 15, 30
 
 
 def import_bank(client: Client):
@@ -54,7 +54,7 @@ async def scenario():
             bank = import_bank(client)
             cluster.pause_node(leaders[new_shard])
             key_age_s = time.monotonic() - start_time
-            assert key_age_s < RETENTION_S / 2, key_age_s
+            assert key_age_s < RETENTION_S / 2, f"missed trigger: {key_age_s=}"
             repeat = asyncio.create_task(asyncio.to_thread(send_payment, bank))
             if "--paused-client" in sys.argv:
                 await asyncio.sleep(0.1)

@@ -49,7 +49,7 @@ def reproduce() -> tuple[bool, str]:
     time.sleep(CONTACT_DURATION_S)
     cluster.print_status()
     for node in (1, 2):
-        status, body = cluster.send_http(node, PATH, {"amount": 1}, timeout_s=60)
+        status, body = cluster.send_http(node, PATH, {"amount": 1}, timeout_s=5)
         print(f"{node=}, {status=}, {body=}")
         totals.append(body["result"] if status == 200 else None)
         lines = cluster.get_log_path(node).read_text().splitlines(True)

@@ -45,7 +45,7 @@ def reproduce() -> tuple[bool, str]:
         force_shards()
     for node in (2, 3):
         cluster.start_node(node)
-    is_healthy = cluster.wait_until_healthy(120)
+    is_healthy = cluster.wait_until_healthy(20)
     cluster.print_status()
     fenced_count = sum("is fenced" in warning for warning in cluster.get_status()["warnings"])
     return not is_healthy or fenced_count > 0, f"{is_healthy=}, {fenced_count=}, {totals=}"

@@ -69,10 +69,17 @@ impl Kernel {
         }
         let row = self.store.get_promise(subscription.promise);
         let Some(origin) = row.find_origin(subscription.promise) else { return };
-        let deciders = BTreeSet::from_iter([row.callee, origin.decider].into_iter().flatten());
+        // An origin omits a callee that made a tail call, and one that relayed the result after its proof. The
+        // second must not extend its deadline.
+        let join = (component, Some(name));
+        let results = self.pending_watches.joins.results.get(&join);
+        let callee =
+            row.callee.filter(|callee| results.is_none_or(|results| !results.contains_key(callee)));
+        let mut deciders = BTreeSet::from_iter([callee, origin.decider].into_iter().flatten());
+        deciders.extend(origin.followers.as_slice());
         let number = self.pending_watches.assign_number(subscription);
         for decider in deciders {
-            self.add_joined_result((component, Some(name)), decider, number);
+            self.add_joined_result(join, decider, number);
         }
     }
 
