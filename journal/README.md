@@ -48,7 +48,7 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | Founding and sole voters | [reinstalled founders](reinstalled-founders.md), [old sole voter](old-sole-voter.md), [undetected copies](undetected-copies.md), [unstarted node](unstarted-node.md), [first election count](first-election-count.md) |
 | Membership and routing | [two voter disk loss](two-voter-disk-loss.md), [recreated voter](recreated-voter.md), [unknown peer addresses](unknown-peer-addresses.md), [client endpoints](client-endpoints.md), [relayed responses](relayed-responses.md), [cut-off node holds HTTP](cut-off-node-holds-http.md), [delayed control requests](delayed-control-requests.md), [stale map answers](stale-map-answers.md), [move across failed link](move-across-failed-link.md) |
 | `vouch` | [vouch on old disk](vouch-on-old-disk.md), [vouch on copied sole voter](vouch-on-copied-sole-voter.md), [vouch without permit](vouch-without-permit.md), [vouch of release 0.2](vouch-of-release-0.2.md), [refused overrides](refused-overrides.md), [delayed vouch](delayed-vouch.md) |
-| Forced recovery | [forced control recovery](forced-control-recovery.md), [unlisted shards](unlisted-shards.md), [restarted replica](force-recover-restarted-replica.md), [forced shard healthy at election](forced-shard-healthy-at-election.md), [repeated replacement](repeated-replacement.md), [replacement loses keys](replacement-loses-keys.md), [replacement's dead letters](replacement-refuses-live-recipient.md), [force recover beside leader](force-recover-beside-leader.md), [returning voters](returning-voters.md), [unlisted lost components](unlisted-lost-components.md), [rare shard replacement](rare-shard-replacement.md), [delayed force recover](delayed-force-recover.md), [timed-out force recover](timed-out-force-recover.md), [stopped survivor returns](stopped-survivor-returns.md), [restart reverses fence](restart-reverses-fence.md), [deleted fenced replica](deleted-fenced-replica.md), [running survivor displaced](running-survivor-displaced.md), [both histories fenced](both-histories-fenced.md), [forced leader outside placement](forced-leader-outside-placement.md), [sessionless keys of a replacement](replacement-loses-sessionless-keys.md), [survivor of release 0.2](force-recover-of-release-0-2.md), [stopped survivor map prevails](stopped-survivor-map-prevails.md), [fenced control map prevails](fenced-control-map-prevails.md), [force ignores fenced peer](force-ignores-fenced-peer.md), [unrecorded survivor fences recorded](unrecorded-survivor-fences-recorded.md), [third force fences ancestor](third-force-fences-ancestor.md) |
+| Forced recovery | [forced control recovery](forced-control-recovery.md), [unlisted shards](unlisted-shards.md), [restarted replica](force-recover-restarted-replica.md), [forced shard healthy at election](forced-shard-healthy-at-election.md), [repeated replacement](repeated-replacement.md), [replacement loses keys](replacement-loses-keys.md), [replacement's dead letters](replacement-refuses-live-recipient.md), [force recover beside leader](force-recover-beside-leader.md), [returning voters](returning-voters.md), [unlisted lost components](unlisted-lost-components.md), [rare shard replacement](rare-shard-replacement.md), [delayed force recover](delayed-force-recover.md), [timed-out force recover](timed-out-force-recover.md), [stopped survivor returns](stopped-survivor-returns.md), [restart reverses fence](restart-reverses-fence.md), [deleted fenced replica](deleted-fenced-replica.md), [running survivor displaced](running-survivor-displaced.md), [both histories fenced](both-histories-fenced.md), [forced leader outside placement](forced-leader-outside-placement.md), [sessionless keys of a replacement](replacement-loses-sessionless-keys.md), [survivor of release 0.2](force-recover-of-release-0-2.md), [stopped survivor map prevails](stopped-survivor-map-prevails.md), [fenced control map prevails](fenced-control-map-prevails.md), [force ignores fenced peer](force-ignores-fenced-peer.md), [unrecorded survivor fences recorded](unrecorded-survivor-fences-recorded.md), [third force fences ancestor](third-force-fences-ancestor.md), [forced control omits recovery](forced-control-omits-recovery.md), [paused control reissues map](paused-control-reissues-map.md) |
 | Backup and restore | [backup outline](backup-outline.md), [backup of unfinished restore](backup-of-unfinished-restore.md), [backup of diverged shard](backup-of-diverged-shard.md), [old backup command](old-backup-command.md), [restore with dead founder](restore-with-dead-founder.md), [restore dedicated shards](restore-dedicated-shards.md), [backup with absent shard](backup-with-absent-shard.md), [backup token simulation](backup-token-simulation.md), [backup during partition](backup-during-partition.md), [cut holder loses request](cut-holder-loses-request.md), [deploy during restore](deploy-during-restore.md), [repeated finished restore](repeated-finished-restore.md), [backup omits abort](backup-omits-abort.md), [conversion exposes archive](conversion-exposes-archive.md), [restore extends idle timer](restore-extends-idle-timer.md), [repeated restore clears shard](repeated-restore-clears-shard.md) |
 | Node | [large commit failovers](large-commit-failovers.md), [stalled disk](stalled-disk.md), [blocked log output](blocked-log-output.md), [log lock at restart](log-lock-at-restart.md), [sigterm in repair](sigterm-in-repair.md), [erased log tail](erased-log-tail.md), [stale synced position](stale-synced-position.md), [unused send window](slow-link-test-and-module-size.md), [retained log fills disk](retained-log-fills-disk.md) |
 | Access control and monitoring | [revocation and partitions](revocation-and-partitions.md), [revoked token label](revoked-token-label.md), [authority expiry](authority-expiry.md), [silent alerts](silent-alerts.md), [dashboard search after outage](dashboard-search-after-outage.md), [token of delayed request](token-of-delayed-request.md), [own token revocation](own-token-revocation.md), [false own revocation](false-own-revocation.md), [delayed refused revocation](delayed-refused-revocation.md), [json status omits expiry](json-status-omits-expiry.md), [lost revocation](lost-revocation.md) |
