@@ -2,7 +2,7 @@
 
 A payment to `bank` runs from a session in the shard of `ledger`, which is then deployed again in another shard. The only
 node of that shard is paused from just before the repeat until the retention has passed. The control deploys `ledger` in
-the same shard, and pauses that. With `--paused-client` the client is paused too, before it can resend to another node.
+the same shard, and pauses that. With `--paused-client` the client uses only that node, and is paused too.
 """
 
 import asyncio
@@ -50,7 +50,8 @@ async def scenario():
             assert send_payment(import_bank(client)) == 0
         await cluster.query_json("terminate", "ledger")
         await cluster.deploy_probe("ledger", new_shard)
-        with Client(cluster.create_client_config(), timeout_s=3 * PAUSE_S) as client:
+        nodes = [leaders[new_shard]] if "--paused-client" in sys.argv else None
+        with Client(cluster.create_client_config(nodes), timeout_s=3 * PAUSE_S) as client:
             bank = import_bank(client)
             cluster.pause_node(leaders[new_shard])
             key_age_s = time.monotonic() - start_time
