@@ -29,3 +29,19 @@ Both are delays. Neither loses or reorders anything.
 | `discard_overtakes_only_commands_that_it_cannot_affect` | A discard may overtake commands while a fetch is queued | That fetch no longer waits, so the test had stopped reaching its case | `discard_does_not_overtake_a_queued_fetch` reaches it, and [found a bug](discard-overtakes-fetch.md) |
 
 A wrong guess: `tree_members` seemed to need no exemption, because a function deletes its rows. That runs only for a failed spawn.
+
+## Waits that were lengthened for slow machines
+
+A reproduction that gave its workload a fixed 25 s failed on a slow machine, so others got longer waits as their bugs were fixed. Models reviewed those changes.
+Four judged limits were restored: those of `slow_links_withhold_proof`, `third_force_fences_ancestor`, `stopped_survivor_map_prevails` and `key_expires_in_former_shard`. These remain longer than at first:
+
+| Test | Wait |
+|---|---|
+| `third_force_fences_ancestor`, `fenced_control_map_prevails`, `force_ignores_fenced_peer` | Set-up: 60 to 120 s, 30 to 90 s, and a revocation's 10 to 60 s |
+| The reproductions of the [outcome barrier](outcome-barrier.md) | For their fan-outs: 10 or 30 s to 180 s. Each also passed once with the shorter wait. |
+| The reproductions of backlogs, one-way results and costly results | Up to 180 s, with the same verdicts on order |
+| `large_join_skips_suspension`, `refusal_stops_redelivery` | Judged: 8 to 120 s, and 5 to 60 s |
+| `python_close_hides_refused_calls`, `fitting_arguments_suspend_component` | The client's timeout: 60 to 300 s, and 8 to 60 s |
+| The kernel's `random_faults` | Idle means nothing due within 10 s instead of 5 s, because a [join](proof-before-join.md) holds a proof that long. |
+
+The simulator also accepts the refusal "has committed" for any redelivery, without checking that the letter is of a deferred result.
