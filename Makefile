@@ -42,6 +42,7 @@ lint:
 	cargo clippy --workspace --all-targets --features vatwork-fuzz/libfuzzer -- --deny warnings
 	shellcheck .ci/run scripts/*
 	scripts/check-python lint
+	scripts/generate-lists --check
 
 # The dashboard's JavaScript. Building the binary needs none of this.
 .PHONY: dashboard-lint dashboard-test

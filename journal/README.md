@@ -1,55 +1,469 @@
+<!-- Generated by scripts/generate-lists. -->
 # Journal
 
-Each entry records one decision or investigation: the problem, the options with their numbers, and what failed.
-Its figures belong to the commit that it names. [Performance](../docs/performance.md) has the current ones.
+An entry in `design/` records one decision or investigation: the problem, the options with their numbers, and what
+failed. An entry in `bugs/` says how one bug showed, its cause, its fix and its test. Each describes the commit that it
+names. [Performance](../docs/performance.md) has the current figures, and [known issues](../docs/known-issues.md) the
+open bugs.
 
-## Design and measurements
+## Design
 
-| Topic | Entries |
-|---|---|
-| Kernel semantics | [kernel reference counts](kernel-reference-counts.md), [promise cycles](promise-cycles.md), [timers](timers.md), [timer order](timer-order.md), [unknown outcomes](unknown-outcomes.md), [restore generation](restore-generation.md), [false channel items](false-channel-items.md) |
-| Schemas and formats | [record layouts](record-layouts.md), [state tests](state-tests.md), [strict arguments](strict-arguments.md), [format versions](format-versions.md), [format version 3](format-version-3.md), [unknown fields](unknown-fields.md), [undeclared layouts](undeclared-layouts.md) |
-| Upgrades | [sweeper](sweeper.md), [retry storm](retry-storm.md), [storm profile](storm-profile.md), [row pipeline](row-pipeline.md), [delivery cost](delivery-cost.md), [upgrade tail latency](upgrade-tail-latency.md), [shared compilation](shared-compilation.md), [rollouts](rollouts.md), [storm batching](storm-batching.md), [start budget](start-budget.md), [self-sent resolver](self-sent-resolver.md) |
-| Isolation | [scheduler](scheduler.md), [flows](flows.md), [admission](admission.md), [shared values](shared-values.md), [fan-in](fan-in.md), [isolation in the simulator](isolation-simulation.md), [isolation on 80 machines](isolation-runs.md) |
-| Overload | [backpressure](backpressure.md), [ingress queue](ingress-queue.md), [load shedding](load-shedding.md), [traffic shapes](traffic-shapes.md) |
-| Limits and quotas | [limits](limits.md), [large payloads](large-payloads.md), [storage quota](storage-quota.md), [disk limits](disk-limits.md), [spawn trees](spawn-trees.md), [session quotas](session-quotas.md), [connection budgets](connection-budgets.md), [costly requests](costly-requests.md) |
-| Sandbox and SDK | [guest memory reset](guest-memory-reset.md), [guest memory](guest-memory.md), [body codec](body-codec.md), [delivery cost](delivery-cost.md), [SDK design](sdk-design.md), [SDK distribution](sdk-distribution.md) |
-| Storage | [kernel storage](kernel-storage.md), [RocksDB stores](rocksdb-stores.md), [segmented log](segmented-log.md), [state write buffer](state-write-buffer.md), [bounded scans](bounded-scans.md), [scrub and repair](scrub-and-repair.md) |
-| Replication | [raft without ticks](raft-without-ticks.md), [recovery rule](recovery-rule.md), [replica membership](replica-membership.md), [replica moves](replica-moves.md), [replica count](replica-count.md), [adaptive batching](adaptive-batching.md), [bounded entries](bounded-entries.md) |
-| Node and cluster | [node threads](node-threads.md), [node memory](node-memory.md), [cache budget](cache-budget.md), [allocator](allocator.md), [repeated runs](repeated-runs.md), [liveness and routing](liveness-and-routing.md), [placement and map distribution](placement-and-map-distribution.md) |
-| Faults | [failover time](failover-time.md), [starved leaders](starved-leaders.md), [starved node in fault tests](starved-node-in-fault-tests.md), [degraded machines](degraded-machines.md), [rolling restarts](rolling-restarts.md), [founding](founding.md), [lost shards](lost-shards.md), [election livelock](election-livelock.md), [stall detection](stall-detection.md), [unreported dead letters](unreported-dead-letters.md) |
-| Clients | [client resending](client-resending.md), [client coalescing](client-coalescing.md), [session placement](session-placement.md), [session fencing](session-fencing.md), [idempotency keys](idempotency-keys.md), [HTTP API](http-api.md), [sequential requests](sequential-requests.md), [interface costs](interface-costs.md) |
-| Operations | [backup](backup.md), [recount](recount.md), [audit log](audit-log.md), [operator tools](operator-tools.md), [dashboard](dashboard.md) |
-| Benchmark method | [load generator](load-generator.md), [settlement workload](settlement-workload.md), [history checker](history-checker.md), [roofline](roofline.md) |
-| Benchmark results | [baseline](baseline.md), [headline runs](headline-runs.md), [cost of safety](cost-of-safety.md), [Restate comparison](restate-comparison.md), [scaling out](scaling-out.md), [headroom](headroom.md), [hot nodes](hot-nodes.md), [thousand machines](thousand-machines.md) |
-| Testing | [simulation](simulation.md), [fuzzing](fuzzing.md), [planted bugs](planted-bugs.md), [local clusters](local-clusters.md) |
-| Reviews | [audit](audit.md), [node review](node-review.md), [speed change review](speed-change-review.md), [code structure](code-structure.md) |
+- [Adaptive batching of log entries](design/adaptive-batching.md)
+- [One admission rule, and sessions that order by target](design/admission.md)
+- [jemalloc for the whole process](design/allocator.md)
+- [Who can write the audit log](design/audit-log.md)
+- [Independent audit](design/audit.md)
+- [Backpressure from inner components](design/backpressure.md)
+- [Backup and restore](design/backup.md)
+- [The baseline](design/baseline.md)
+- [The body codec: cbor4ii's items under our own serde adapter](design/body-codec.md)
+- [Bounded entries and packets](design/bounded-entries.md)
+- [Scans over deleted rows](design/bounded-scans.md)
+- [One budget for the row caches](design/cache-budget.md)
+- [Coalescing a client's frames](design/client-coalescing.md)
+- [How the client resends and cleans up](design/client-resending.md)
+- [Review of the code's structure](design/code-structure.md)
+- [What a connection can make a node hold](design/connection-budgets.md)
+- [What the safety changes of 0.2 cost](design/cost-of-safety.md)
+- [Costly requests of tokens that can change nothing](design/costly-requests.md)
+- [Dashboard and call latency](design/dashboard.md)
+- [Faults and membership changes on real machines](design/degraded-machines.md)
+- [The cost of a delivery, and a profile-guided build](design/delivery-cost.md)
+- [Quotas that fit the disk](design/disk-limits.md)
+- [A delivery that deposes every leader](design/election-livelock.md)
+- [Where the time of a failover goes](design/failover-time.md)
+- [False channel items](design/false-channel-items.md)
+- [A hub's packets, and bulk data on a link](design/fan-in.md)
+- [Flows and credit](design/flows.md)
+- [Format version 3 needs a stop of all nodes](design/format-version-3.md)
+- [Format versions, migration and the cluster version](design/format-versions.md)
+- [Losses beyond a group's tolerance](design/founding.md)
+- [Fuzzing](design/fuzzing.md)
+- [Resetting guest memory between deliveries](design/guest-memory-reset.md)
+- [The guest allocator and code size](design/guest-memory.md)
+- [Alternating runs of the hub upgrade](design/headline-runs.md)
+- [Ten times the state and the load](design/headroom.md)
+- [Checking tens of millions of calls](design/history-checker.md)
+- [The two busiest nodes at ten times the load](design/hot-nodes.md)
+- [Mapping stateless HTTP requests onto sessions](design/http-api.md)
+- [Keys that outlast their session](design/idempotency-keys.md)
+- [Admitting requests as fast as they are delivered](design/ingress-queue.md)
+- [What each interface costs](design/interface-costs.md)
+- [The isolation mechanisms on 80 machines](design/isolation-runs.md)
+- [Isolation in the simulator](design/isolation-simulation.md)
+- [Reference counts, and how the kernel is checked](design/kernel-reference-counts.md)
+- [Kernel state: one write-back cache, and commits only on demand](design/kernel-storage.md)
+- [Large arguments](design/large-payloads.md)
+- [Inputs that cost far more than their size](design/limits.md)
+- [Liveness and routing](design/liveness-and-routing.md)
+- [The load generator](design/load-generator.md)
+- [Refusing the excess](design/load-shedding.md)
+- [Local clusters and process fault tests](design/local-clusters.md)
+- [Replacing a lost shard](design/lost-shards.md)
+- [A node's memory](design/node-memory.md)
+- [Review of the node, the clients and the benchmarks](design/node-review.md)
+- [Threads, sockets and memory of a node](design/node-threads.md)
+- [Certificates, tokens and the service unit](design/operator-tools.md)
+- [Placement and distribution of the cluster map](design/placement-and-map-distribution.md)
+- [Planted bugs](design/planted-bugs.md)
+- [Cycles of promises](design/promise-cycles.md)
+- [Driving raft-rs without ticks](design/raft-without-ticks.md)
+- [Checking upgrades against the layouts of live records](design/record-layouts.md)
+- [Recounting in bounded memory](design/recount.md)
+- [Recovering from a rolled-back or empty disk](design/recovery-rule.md)
+- [Memory over repeated runs](design/repeated-runs.md)
+- [Growing from one node, and removed nodes](design/replica-count.md)
+- [Creating, replacing and removing replicas](design/replica-membership.md)
+- [Moving replicas without stalls](design/replica-moves.md)
+- [Side by side with Restate](design/restate-comparison.md)
+- [Detecting a restore](design/restore-generation.md)
+- [Retry storms: pacing, a background class, back-off and quotas](design/retry-storm.md)
+- [RocksDB as the log and the state store](design/rocksdb-stores.md)
+- [Stalls in a rolling restart](design/rolling-restarts.md)
+- [Rollouts: stored by the control group, performed by clients](design/rollouts.md)
+- [The roofline of one message](design/roofline.md)
+- [Halving the hub's cost for one waiter](design/row-pipeline.md)
+- [Scaling to 80 machines and 360 nodes](design/scaling-out.md)
+- [One scheduler](design/scheduler.md)
+- [Scrubbing, and repairing only what is damaged](design/scrub-and-repair.md)
+- [The shape of the SDK and the testkit](design/sdk-design.md)
+- [How a new project gets the SDK](design/sdk-distribution.md)
+- [A log of preallocated, overwritten segments](design/segmented-log.md)
+- [A resolver that a component sends to itself loses its durability](design/self-sent-resolver.md)
+- [Order and names for HTTP requests](design/sequential-requests.md)
+- [Fencing a session's previous process](design/session-fencing.md)
+- [Calls through the session's shard, or straight to the target's](design/session-placement.md)
+- [Quotas for sessions](design/session-quotas.md)
+- [What the settlement workload consists of, and how it is checked](design/settlement-workload.md)
+- [Compiling a module once](design/shared-compilation.md)
+- [Shared values and bulk data](design/shared-values.md)
+- [Simulating whole clusters](design/simulation.md)
+- [Spawn trees](design/spawn-trees.md)
+- [Review of the speed changes and of changed fault tests](design/speed-change-review.md)
+- [Detecting a shard that makes no progress](design/stall-detection.md)
+- [Bounding an upgrade's `start`](design/start-budget.md)
+- [Leaders on starved machines](design/starved-leaders.md)
+- [Fault tests timed out until a starved node led again](design/starved-node-in-fault-tests.md)
+- [Testing that upgrades keep values: generated source against a model](design/state-tests.md)
+- [A write buffer in front of the state store](design/state-write-buffer.md)
+- [A hard storage quota](design/storage-quota.md)
+- [Batching a retry storm, and pacing it with one window](design/storm-batching.md)
+- [A profile of the hub during its retry storm](design/storm-profile.md)
+- [Strict arguments: the decoder refuses what the type would lose](design/strict-arguments.md)
+- [Ending an incarnation: lifetimes in names, and a sweeper that only reads](design/sweeper.md)
+- [One run on 1,000 machines](design/thousand-machines.md)
+- [Timers behind earlier messages](design/timer-order.md)
+- [Timers without a wall clock](design/timers.md)
+- [Other traffic shapes, and why a busy hub collapses](design/traffic-shapes.md)
+- [Upgrading to and from modules that declare no layouts](design/undeclared-layouts.md)
+- [Unknown fields: carried in the value, or kept in place](design/unknown-fields.md)
+- [Reporting unknown outcomes](design/unknown-outcomes.md)
+- [A restart hid a dead letter from the alert](design/unreported-dead-letters.md)
+- [Tail latency during the hub upgrade](design/upgrade-tail-latency.md)
 
 ## Bugs
 
-Each entry says who found one bug, how it showed, its cause, its fix and its test. The [known issues](../README.md#known-issues) list those that are open.
-
-| Topic | Entries |
-|---|---|
-| Order of proofs and messages | [proof before a join](proof-before-join.md), [proof before a join after a failover](proof-before-join-after-failover.md), [proof before a join of a follower](proof-before-join-of-follower.md), [later results extend a join](later-results-extend-join-timeout.md), [serialized held proofs](serialized-held-proofs.md), [join stops timers](join-stops-timers.md), [joins delay failover](joins-delay-failover.md), [proof behind results](proof-behind-results.md), [outcome barrier](outcome-barrier.md), [job pipeline withholds proof](job-pipeline-withholds-proof.md), [retried result order](retried-result-order.md), [joined result order](joined-result-order.md), [trapped proof order](trapped-proof-order.md), [pipelined message order](pipelined-message-order.md), [send to resolved promise](send-to-resolved-promise.md), [send to unwatched promise](send-to-unwatched-promise.md), [leg to unresolved promise](leg-to-unresolved-promise.md), [promise chain limit](promise-chain-limit.md), [long chain failover order](long-chain-failover-order.md), [exit after resolved chain](exit-after-resolved-chain.md), [delayed follower](delayed-follower.md), [relayed proof](relayed-proof.md), [held result order](held-result-order.md), [relayed proof before join](relayed-proof-before-join.md), [leg to resolved promise](leg-to-resolved-promise.md), [joined proof order](joined-proof-order.md), [final error order](final-error-order.md), [queued proof order](queued-proof-order.md), [result with proof order](result-with-proof-order.md), [final messages block senders](final-messages-block-senders.md), [final messages block proofs](final-messages-block-proofs.md), [late subscriptions withhold a proof](late-subscriptions-withhold-proof.md), [slow links withhold a proof](slow-links-withhold-proof.md), [leg to answered call](leg-to-answered-call.md), [leg to resolved chain](leg-to-resolved-chain.md), [back-off of release 0.2](backoff-of-release-0-2.md), [relayed settled result](relayed-settled-result.md), [relayed result with proof](relayed-result-with-proof.md), [follower after poll](follower-after-poll.md), [leg to delayed answer](leg-to-delayed-answer.md), [advancing chains withhold a proof](advancing-chains-withhold-proof.md) |
-| Timers | [timeout before payment](timeout-before-payment.md), [poll misses payment](poll-misses-payment.md), [poll delays short timer](poll-delays-short-timer.md), [late timers](late-timers.md), [barrier starvation](barrier-starvation.md), [poll misses forwarded result](poll-misses-forwarded-result.md), [paused leader service time](paused-leader-service-time.md), [large commits stop timers](large-commits-stop-timers.md), [stall renews sessions](stall-renews-sessions.md), [long chain holds timers](long-chain-holds-timers.md), [chunked backlog](chunked-backlog.md), [failover ends a backlog wait](failover-ends-backlog-wait.md) |
-| Retries and credit | [accumulating back-off](accumulating-backoff.md), [relayed upgrade rejection](relayed-upgrade-rejection.md), [rebuilt retries](rebuilt-retries.md), [cycle credit](cycle-credit.md), [shared lane credit](shared-lane-credit.md), [gaps after a refusal](gaps-after-a-refusal.md), [joined retry back-off](joined-retry-backoff.md), [credit cycle through promise](credit-cycle-through-promise.md), [retry hides unknown outcome](retry-hides-unknown-outcome.md), [retry hides outcome behind pipeline](retry-hides-outcome-behind-pipeline.md), [retry in cycle](retry-in-cycle.md), [retry error reads as unknown](retry-error-reads-as-unknown.md), [proofs multiply retries](proofs-multiply-retries.md), [backoff refuses upgrade](backoff-refuses-upgrade.md), [proofs rescan rejections](proofs-rescan-rejections.md) |
-| Quotas | [client memory](client-memory.md), [outcomes above the quota](outcomes-above-the-quota.md), [reservation deadlock](reservation-deadlock.md), [stored result quota](stored-result-quota.md), [deploy at client quota](deploy-at-client-quota.md), [hang at reply budget](hang-at-reply-budget.md), [fetches exhaust reply budget](fetches-exhaust-reply-budget.md), [calls hang far above quota](calls-hang-far-above-quota.md), [outcomes fill small disk](outcomes-fill-small-disk.md) |
-| Dead letters | [a large join skipped suspension](large-join-skips-suspension.md), [invalid arguments caused suspension](invalid-arguments-suspend.md), [dead letter contents](dead-letter-contents.md), [redelivery order](redelivery-order.md), [redelivered spawn](redelivered-spawn.md), [listed dead letters](listed-dead-letters.md), [redelivered pipelined spawn](redelivered-pipelined-spawn.md), [termination drops failed handler](termination-drops-failed-handler.md), [a redelivery under 0.2](redelivery-under-release-0-2.md), [a leg sent under 0.2](leg-sent-under-release-0-2.md), [fitting arguments suspend](fitting-arguments-suspend.md), [arguments suspend a large state](arguments-suspend-large-state.md), [refusal stops redelivery](refusal-stops-redelivery.md), [one-way tail call](one-way-tail-call.md), [dead letters fill a router's quota](router-dead-letter-quota.md), [a costly result suspends](costly-result-suspends.md), [a costly error suspends](costly-error-suspends.md), [a decoded join skips suspension](decoded-join-skips-suspension.md) |
-| Upgrade checks | [idle records](idle-records.md), [changed messages](changed-messages.md), [misplaced fields](misplaced-fields.md), [skipped migrations](skipped-migrations.md), [migration by another type](migration-by-another-type.md), [shared entry defaults](shared-entry-defaults.md), [root replaces object](root-replaces-object.md), [clock defaults](clock-defaults.md), [growth after rollback](growth-after-rollback.md), [hidden types](hidden-types.md), [swapped positional fields](swapped-positional-fields.md), [root kind rollback](root-kind-rollback.md), [promised arguments](promised-arguments.md), [shared key variants](shared-key-variants.md), [trapping defaults](trapping-defaults.md), [extended defaults](extended-defaults.md), [variant rollback remedy](variant-rollback-remedy.md), [modules deployed under 0.2](modules-deployed-under-0-2.md), [renamed field in default](renamed-field-in-default.md), [strict promised arguments](strict-promised-arguments.md), [large records block rebuild](large-records-block-rebuild.md), [promised field moved](promised-field-moved.md), [defaults of invalid modules](defaults-of-invalid-modules.md), [large defaults](large-defaults.md), [large parameter defaults](large-parameter-defaults.md), [clock container default](clock-container-default.md), [derived default refused](derived-default-refused.md), [root moved after rollback](root-moved-after-rollback.md), [`None` key after a rollback](none-key-after-rollback.md), [root swapped after rollback](root-swapped-after-rollback.md), [extended large default refused](extended-large-default-refused.md), [tail call errors](tail-call-errors.md), [uncompared defaults](uncompared-defaults.md), [default changes between samples](default-changes-between-samples.md), [omitted default field changes](omitted-default-field-changes.md), [suspended default blocks upgrade](suspended-default-blocks-upgrade.md), [panicking default blocks upgrade](panicking-default-blocks-upgrade.md), [old watcher blocks upgrades](old-watcher-blocks-upgrades.md), [entry bound to root](entry-bound-to-root.md), [root slot count](root-slot-count.md), [one default blocks migrate](one-default-blocks-migrate.md), [migration omits handler marker](migration-omits-handler-marker.md), [migration reads root](migration-reads-root.md), [boxed default blocks migrate](boxed-default-blocks-migrate.md), [nested map blocks migrate](nested-map-blocks-migrate.md), [impossible rebuild advice](impossible-rebuild-advice.md), [clock default behind a syscall](clock-default-behind-syscall.md), [revoked object not recorded](revoked-object-not-recorded.md), [migration by a previous type](migration-by-previous-type.md) |
-| SDK, testkit and examples | [ambiguous encodings](ambiguous-encodings.md), [wrapping modules](wrapping-modules.md), [testkit upgrade points](testkit-upgrade-points.md), [testkit cpu limit](testkit-cpu-limit.md), [settlement traps](settlement-traps.md), [escrow on lost contract](escrow-on-lost-contract.md) |
-| Deployments and rollouts | [interrupted deploy](interrupted-deploy.md), [repeated upgrade](repeated-upgrade.md), [rollout rollback](rollout-rollback.md), [rollout soak](rollout-soak.md), [deploy retry loop](deploy-retry-loop.md), [delayed reservation](delayed-reservation.md), [deploy after termination](deploy-after-termination.md), [deploy timeout while finishing](deploy-timeout-while-finishing.md), [deploy repeats successful run](deploy-repeats-successful-run.md), [delayed name binding](delayed-name-binding.md), [skipped target hides traps](skipped-target-hides-traps.md), [closed pipe repeats rollback](closed-pipe-repeats-rollback.md), [batch starts after abort](batch-starts-after-abort.md), [exiting canary reads as idle](exiting-canary-reads-as-idle.md) |
-| References | [reused session names](reused-session-names.md), [local name in start arguments](local-name-in-start-arguments.md), [import from absent shard](import-from-absent-shard.md), [reference to absent component](reference-to-absent-component.md), [reference in repeated result](reference-in-repeated-result.md), [release before discard](release-before-discard.md), [disconnected keyed call](disconnected-keyed-call.md) |
-| Lost idempotency keys | [closed session lost keys](closed-session-lost-keys.md), [resend after key expiry](resend-after-key-expiry.md), [keys lost with a new token](keys-lost-with-a-new-token.md), [keys of ended HTTP sessions](keys-of-ended-http-sessions.md), [closed sessions at limit](closed-sessions-at-limit.md), [outcomes of closed sessions](outcomes-of-closed-sessions.md), [late discard of keys](late-discard-of-keys.md), [key after new deployment](key-after-new-deployment.md), [keyless predecessor](keyless-predecessor.md), [restored token joins other client](restored-token-joins-other-client.md), [repeat after key expiry](repeat-after-key-expiry.md), [pipelined repeat runs again](pipelined-repeat-runs-again.md), [ignored retention](ignored-retention.md), [raise readmits forgotten key](raise-readmits-forgotten-key.md), [key with leading zero byte](key-with-leading-zero-byte.md) |
-| Answers to keyed calls | [equal arguments conflict](equal-arguments-conflict.md), [key conflict after release](key-conflict-after-release.md), [refused resend](refused-resend.md), [stored invalid refusal](stored-invalid-refusal.md), [fetch overtakes keyed call](fetch-overtakes-keyed-call.md), [forgotten key waiters](forgotten-key-waiters.md), [outage refuses keyed call](outage-refuses-keyed-call.md), [outcome of reused key](outcome-of-reused-key.md), [repeat after deploy](repeat-after-deploy.md), [former shard blocks repeat](former-shard-blocks-repeat.md), [release overtakes keyed call](release-overtakes-keyed-call.md), [key expires in former shard](key-expires-in-former-shard.md), [stale session repeats call](stale-session-repeats-call.md), [conflict reads as lost shard](conflict-reads-as-lost-shard.md), [lost shard denies keyed call](lost-shard-denies-keyed-call.md), [pipelined repeat behind large requests](pipelined-repeat-behind-large-requests.md), [replaced shard denies keyed call](replaced-shard-denies-keyed-call.md), [repeat during deploy](repeat-during-deploy.md), [None key conflict](none-key-conflict.md), [session limit refuses stored key](session-limit-refuses-stored-key.md), [unavailable shard denies a key](unavailable-shard-denies-key.md) |
-| Sessions | [reused sequence numbers](reused-sequence-numbers.md), [reopened session timeout](reopened-session-timeout.md), [raw gRPC races](raw-grpc-races.md), [abandoned http watches](abandoned-http-watches.md), [abandoned calls leak sessions](abandoned-calls-leak-sessions.md), [imports block session](imports-block-session.md), [delayed session open](delayed-session-open.md), [recount misreads receipt](recount-misreads-receipt.md), [empty session key](empty-session-key.md) |
-| Rust client | [cleanup of shared sessions](cleanup-of-shared-sessions.md), [dropped client cancels calls](dropped-client-cancels-calls.md), [starved keep-alive](starved-keep-alive.md), [slow link](slow-link.md), [drop after release](drop-after-release.md), [drop releases keyed result](drop-releases-keyed-result.md), [argument map](rust-argument-map.md), [imports block session](rust-imports-block-session.md), [call output failure](call-output-failure.md), [drop releases unread import](drop-releases-unread-import.md) |
-| Python client | [keyed session exit](python-keyed-session-exit.md), [fenced python discards](fenced-python-discards.md), [missing key](python-missing-key.md), [pending operations](python-pending-operations.md), [interrupt](python-interrupt.md), [fork](python-fork.md), [cancelled await](python-cancelled-await.md), [token unknown to one node](token-unknown-to-one-node.md), [stale node of two](stale-node-of-two.md), [python reopen discards pending result](python-reopen-discards-pending-result.md), [python predecessor results](python-predecessor-results.md), [pending import blocks release](pending-import-blocks-release.md), [python reopen fences keyed call](python-reopen-fences-keyed-call.md), [dataclass fields](python-dataclass-fields.md), [close hides unsaved calls](python-close-hides-unsaved-calls.md), [left session keys](python-left-session-keys.md), [python dropped session](python-dropped-session.md), [python mapping dataclass](python-mapping-dataclass.md), [python nested sets](python-nested-sets.md), [UserDict dataclass](python-user-dict-dataclass.md), [close hides refused calls](python-close-hides-refused-calls.md), [route resets hold a client](route-resets-hold-python.md), [an unavailable shard stalls a client](unavailable-shard-stalls-python.md) |
-| Founding and sole voters | [reinstalled founders](reinstalled-founders.md), [old sole voter](old-sole-voter.md), [undetected copies](undetected-copies.md), [unstarted node](unstarted-node.md), [first election count](first-election-count.md) |
-| Membership and routing | [two voter disk loss](two-voter-disk-loss.md), [recreated voter](recreated-voter.md), [unknown peer addresses](unknown-peer-addresses.md), [client endpoints](client-endpoints.md), [relayed responses](relayed-responses.md), [cut-off node holds HTTP](cut-off-node-holds-http.md), [delayed control requests](delayed-control-requests.md), [stale map answers](stale-map-answers.md), [move across failed link](move-across-failed-link.md) |
-| `vouch` | [vouch on old disk](vouch-on-old-disk.md), [vouch on copied sole voter](vouch-on-copied-sole-voter.md), [vouch without permit](vouch-without-permit.md), [vouch of release 0.2](vouch-of-release-0.2.md), [refused overrides](refused-overrides.md), [delayed vouch](delayed-vouch.md) |
-| Forced recovery | [forced control recovery](forced-control-recovery.md), [unlisted shards](unlisted-shards.md), [restarted replica](force-recover-restarted-replica.md), [forced shard healthy at election](forced-shard-healthy-at-election.md), [repeated replacement](repeated-replacement.md), [replacement loses keys](replacement-loses-keys.md), [replacement's dead letters](replacement-refuses-live-recipient.md), [force recover beside leader](force-recover-beside-leader.md), [returning voters](returning-voters.md), [unlisted lost components](unlisted-lost-components.md), [rare shard replacement](rare-shard-replacement.md), [delayed force recover](delayed-force-recover.md), [timed-out force recover](timed-out-force-recover.md), [stopped survivor returns](stopped-survivor-returns.md), [restart reverses fence](restart-reverses-fence.md), [deleted fenced replica](deleted-fenced-replica.md), [running survivor displaced](running-survivor-displaced.md), [both histories fenced](both-histories-fenced.md), [forced leader outside placement](forced-leader-outside-placement.md), [sessionless keys of a replacement](replacement-loses-sessionless-keys.md), [survivor of release 0.2](force-recover-of-release-0-2.md), [stopped survivor map prevails](stopped-survivor-map-prevails.md), [fenced control map prevails](fenced-control-map-prevails.md), [force ignores fenced peer](force-ignores-fenced-peer.md), [unrecorded survivor fences recorded](unrecorded-survivor-fences-recorded.md), [third force fences ancestor](third-force-fences-ancestor.md), [forced control omits recovery](forced-control-omits-recovery.md), [paused control reissues map](paused-control-reissues-map.md) |
-| Backup and restore | [backup outline](backup-outline.md), [backup of unfinished restore](backup-of-unfinished-restore.md), [backup of diverged shard](backup-of-diverged-shard.md), [old backup command](old-backup-command.md), [restore with dead founder](restore-with-dead-founder.md), [restore dedicated shards](restore-dedicated-shards.md), [backup with absent shard](backup-with-absent-shard.md), [backup token simulation](backup-token-simulation.md), [backup during partition](backup-during-partition.md), [cut holder loses request](cut-holder-loses-request.md), [deploy during restore](deploy-during-restore.md), [repeated finished restore](repeated-finished-restore.md), [backup omits abort](backup-omits-abort.md), [conversion exposes archive](conversion-exposes-archive.md), [restore extends idle timer](restore-extends-idle-timer.md), [repeated restore clears shard](repeated-restore-clears-shard.md) |
-| Node | [large commit failovers](large-commit-failovers.md), [stalled disk](stalled-disk.md), [blocked log output](blocked-log-output.md), [log lock at restart](log-lock-at-restart.md), [sigterm in repair](sigterm-in-repair.md), [erased log tail](erased-log-tail.md), [stale synced position](stale-synced-position.md), [unused send window](slow-link-test-and-module-size.md), [retained log fills disk](retained-log-fills-disk.md) |
-| Access control and monitoring | [revocation and partitions](revocation-and-partitions.md), [revoked token label](revoked-token-label.md), [authority expiry](authority-expiry.md), [silent alerts](silent-alerts.md), [dashboard search after outage](dashboard-search-after-outage.md), [token of delayed request](token-of-delayed-request.md), [own token revocation](own-token-revocation.md), [false own revocation](false-own-revocation.md), [delayed refused revocation](delayed-refused-revocation.md), [json status omits expiry](json-status-omits-expiry.md), [lost revocation](lost-revocation.md) |
-| Manual and tests | [contradictions in the manual](contradictions-in-the-manual.md), [ignored SIGINT in reproductions](reproductions-ignored-sigint.md), [loosened tests](loosened-tests.md), [failing simulator seeds](failing-simulator-seeds.md), [repeated polls](new-leader-repeats-polls.md), [refusal through a removed node](removed-node-refuses-saved-call.md), [partial node directory](partial-node-directory.md), [review of changed tests](changed-tests-review.md), [discard overtakes fetch](discard-overtakes-fetch.md), [trace hash collision](trace-hash-collision.md), [terminated tree records](terminated-tree-records.md) |
+- [Each abandoned HTTP call left a session](bugs/abandoned-calls-leak-sessions.md)
+- [Disconnected HTTP watches stayed pending](bugs/abandoned-http-watches.md)
+- [The back-off of one second added up to minutes](bugs/accumulating-backoff.md)
+- [Advancing promise chains withheld a proof](bugs/advancing-chains-withhold-proof.md)
+- [Three encodings that were read as something else](bugs/ambiguous-encodings.md)
+- [Arguments suspended a component whose state needs over half of the memory](bugs/arguments-suspend-large-state.md)
+- [No warning before the authority's certificate expired](bugs/authority-expiry.md)
+- [A proof overtook errors whose back-off began under release 0.2](bugs/backoff-of-release-0-2.md)
+- [A back-off made every upgrade with a proof fail](bugs/backoff-refuses-upgrade.md)
+- [A backup times out while a shard is cut off from the control group](bugs/backup-during-partition.md)
+- [A backup of a diverged shard created money](bugs/backup-of-diverged-shard.md)
+- [A backup of an unfinished restore succeeded](bugs/backup-of-unfinished-restore.md)
+- [A backup lacked a rollout's abort](bugs/backup-omits-abort.md)
+- [A backup had an effect without its cause](bugs/backup-outline.md)
+- [Simulated backups with a backup token made no progress](bugs/backup-token-simulation.md)
+- [A channel that release 0.2 opened to an absent shard failed every backup](bugs/backup-with-absent-shard.md)
+- [Timers and proofs waited for later, unrelated work](bugs/barrier-starvation.md)
+- [A rollout starts a batch after its abort](bugs/batch-starts-after-abort.md)
+- [A full pipe on standard error stopped upgrades](bugs/blocked-log-output.md)
+- [Returning voters fence a follower of the history that fences them](bugs/both-histories-fenced.md)
+- [`migrate` fails for one type under two boxed wrappers](bugs/boxed-default-blocks-migrate.md)
+- [`vatwork call` hid its effect if its output failed](bugs/call-output-failure.md)
+- [Calls hung far above a client's quota](bugs/calls-hang-far-above-quota.md)
+- [An upgrade changed the meaning of messages and awaited results](bugs/changed-messages.md)
+- [Review of changed tests](bugs/changed-tests-review.md)
+- [A backlog of large messages reads as stalled](bugs/chunked-backlog.md)
+- [Automatic cleanup broke a session with a key](bugs/cleanup-of-shared-sessions.md)
+- [Every client endpoint in one failure domain](bugs/client-endpoints.md)
+- [One client token could exhaust a node's memory](bugs/client-memory.md)
+- [A container default that began to read the time was refused](bugs/clock-container-default.md)
+- [An added collection hid a default that reads the time](bugs/clock-default-behind-syscall.md)
+- [A default that read the time changed on every read](bugs/clock-defaults.md)
+- [A closed pipe makes the next rollback do nothing](bugs/closed-pipe-repeats-rollback.md)
+- [Closing a session deleted its idempotency keys](bugs/closed-session-lost-keys.md)
+- [Closed HTTP sessions filled a client's session limit](bugs/closed-sessions-at-limit.md)
+- [A Rust client of release 0.2 read a key's conflict as a lost shard](bugs/conflict-reads-as-lost-shard.md)
+- [The manual contradicted itself, or promised less than the requirements](bugs/contradictions-in-the-manual.md)
+- [Converting an old backup exposes its rows](bugs/conversion-exposes-archive.md)
+- [A costly error suspends its watcher](bugs/costly-error-suspends.md)
+- [A callee's answer suspends its watcher](bugs/costly-result-suspends.md)
+- [A credit cycle through a promise is not detected](bugs/credit-cycle-through-promise.md)
+- [A backup's read got no answer when the capture's node died](bugs/cut-holder-loses-request.md)
+- [A node that was cut off held HTTP calls without an answer](bugs/cut-off-node-holds-http.md)
+- [Cycles crawled on the overdraft](bugs/cycle-credit.md)
+- [The dashboard's search missed a component after an outage](bugs/dashboard-search-after-outage.md)
+- [Dead letters lost their contents](bugs/dead-letter-contents.md)
+- [A join that exceeds a limit during decoding skips the suspension](bugs/decoded-join-skips-suspension.md)
+- [A default changed between the sampled times](bugs/default-changes-between-samples.md)
+- [The defaults of an invalid running module were not compared](bugs/defaults-of-invalid-modules.md)
+- [A delayed control request undid a later one](bugs/delayed-control-requests.md)
+- [A proof overtook a result behind a delayed follower](bugs/delayed-follower.md)
+- [A delayed `force-recover` forced a shard again](bugs/delayed-force-recover.md)
+- [A delayed binding terminates the next deployment](bugs/delayed-name-binding.md)
+- [A refused revocation takes effect later](bugs/delayed-refused-revocation.md)
+- [A delayed request revived a finished deployment](bugs/delayed-reservation.md)
+- [A delayed open continues a closed session](bugs/delayed-session-open.md)
+- [A delayed copy of a refused `vouch` could take effect](bugs/delayed-vouch.md)
+- [A fenced replica was deleted after the forced survivor had left](bugs/deleted-fenced-replica.md)
+- [A `deploy` after `terminate` succeeded without creating a component](bugs/deploy-after-termination.md)
+- [`deploy` was refused at a client's quota](bugs/deploy-at-client-quota.md)
+- [A deployment made an interrupted restore impossible to finish](bugs/deploy-during-restore.md)
+- [A deployment repeated a successful one](bugs/deploy-repeats-successful-run.md)
+- [A `deploy` that was repeated until it succeeded ran `#[init]` twice](bugs/deploy-retry-loop.md)
+- [A retry loop deployed twice after a timeout in the last request](bugs/deploy-timeout-while-finishing.md)
+- [Adding two fields to a defaulted struct was refused](bugs/derived-default-refused.md)
+- [A discard overtook a queued fetch](bugs/discard-overtakes-fetch.md)
+- [A disconnect leaked the references in a keyed HTTP result](bugs/disconnected-keyed-call.md)
+- [Dropping a `Reference` released a name that another process held](bugs/drop-after-release.md)
+- [Automatic cleanup released a reference that a keyed result returned](bugs/drop-releases-keyed-result.md)
+- [A Rust import returned a dead reference](bugs/drop-releases-unread-import.md)
+- [Dropping a Rust client cancelled its unsaved calls](bugs/dropped-client-cancels-calls.md)
+- [Sessions with an empty key were one session](bugs/empty-session-key.md)
+- [`migrate` bound a subaccount's entry to the root](bugs/entry-bound-to-root.md)
+- [Equal arguments under one key were a conflict](bugs/equal-arguments-conflict.md)
+- [Damage that erased the end of a log lost a commit silently](bugs/erased-log-tail.md)
+- [The settlement escrow looped on a lost contract](bugs/escrow-on-lost-contract.md)
+- [A delivery cannot send to a resolved chain and exit](bugs/exit-after-resolved-chain.md)
+- [A canary that exits reads as idle](bugs/exiting-canary-reads-as-idle.md)
+- [Adding a field to a defaulted struct was refused](bugs/extended-defaults.md)
+- [An extended large default was refused](bugs/extended-large-default-refused.md)
+- [Three simulator seeds failed after the fixes to proofs and recovery](bugs/failing-simulator-seeds.md)
+- [A leader change ends a timer's wait for a backlog](bugs/failover-ends-backlog-wait.md)
+- [`token revoke` reported a revocation that never committed](bugs/false-own-revocation.md)
+- [A fenced control group's map replaces the serving one's](bugs/fenced-control-map-prevails.md)
+- [The next open of a key fenced Python's deferred discards](bugs/fenced-python-discards.md)
+- [A fetch of a key overtook its call](bugs/fetch-overtakes-keyed-call.md)
+- [Periodic fetches used up the budget for pending commands](bugs/fetches-exhaust-reply-budget.md)
+- [A proof overtook a contract's final error](bugs/final-error-order.md)
+- [A terminated sender's backlog holds unrelated proofs and senders](bugs/final-messages-block-proofs.md)
+- [A terminated sender's backlog held all other senders](bugs/final-messages-block-senders.md)
+- [A new group could begin without one of its voters, and then stop after one lost disk](bugs/first-election-count.md)
+- [Arguments that just fit in memory suspend a component](bugs/fitting-arguments-suspend.md)
+- [A proof overtakes a result that a relay follows after the termination's poll](bugs/follower-after-poll.md)
+- [`force-recover` ignores a newer, fenced replica of the same history](bugs/force-ignores-fenced-peer.md)
+- [A forced recovery overlooked a working leader](bugs/force-recover-beside-leader.md)
+- [`force-recover` failed for a survivor of release 0.2](bugs/force-recover-of-release-0-2.md)
+- [A forced recovery overlooked a restarted replica](bugs/force-recover-restarted-replica.md)
+- [A forced control group omits every later forced recovery](bugs/forced-control-omits-recovery.md)
+- [A forced recovery of the control group deleted a healthy shard](bugs/forced-control-recovery.md)
+- [A forced survivor outside the placement sometimes did not serve](bugs/forced-leader-outside-placement.md)
+- [A shard that needed replacement was healthy at each election](bugs/forced-shard-healthy-at-election.md)
+- [Requests that waited under one key were answered 5 minutes late](bugs/forgotten-key-waiters.md)
+- [A former shard blocked a stored repeat](bugs/former-shard-blocks-repeat.md)
+- [A pipelined call can run after an earlier one was refused](bugs/gaps-after-a-refusal.md)
+- [Growth after a rollback blocked a fix](bugs/growth-after-rollback.md)
+- [An HTTP call hung at the limit for pending commands](bugs/hang-at-reply-budget.md)
+- [A held result is overtaken by its sender's proof](bugs/held-result-order.md)
+- [An upgrade from a module of 0.1 changed values unseen](bugs/hidden-types.md)
+- [Idle records changed their value in a third version](bugs/idle-records.md)
+- [An open did not get the retention that it requested](bugs/ignored-retention.md)
+- [A mistyped component ID broke all later backups](bugs/import-from-absent-shard.md)
+- [Waiting imports blocked a session in a healthy shard](bugs/imports-block-session.md)
+- [`migrate` advised a rebuild that does not compile](bugs/impossible-rebuild-advice.md)
+- [A repeated `deploy` ran `#[init]` twice](bugs/interrupted-deploy.md)
+- [One invalid call suspended a component](bugs/invalid-arguments-suspend.md)
+- [A pipeline of jobs withholds unrelated proofs](bugs/job-pipeline-withholds-proof.md)
+- [An incomplete join stops its component's timers](bugs/join-stops-timers.md)
+- [A proof in a join overtook a watched result](bugs/joined-proof-order.md)
+- [A proof overtook a joined result](bugs/joined-result-order.md)
+- [Loops that join two calls accumulate back-off](bugs/joined-retry-backoff.md)
+- [Incomplete joins delay a failover](bugs/joins-delay-failover.md)
+- [`cluster status --json` omitted expiring certificates](bugs/json-status-omits-expiry.md)
+- [A repeated key ran on a name's next component](bugs/key-after-new-deployment.md)
+- [A repeated keyed call was a conflict after a release](bugs/key-conflict-after-release.md)
+- [A key expired in a former shard during its repeat](bugs/key-expires-in-former-shard.md)
+- [A key that starts with U+0000 is deleted by `close`](bugs/key-with-leading-zero-byte.md)
+- [A keyed call waits for a predecessor that has no keys](bugs/keyless-predecessor.md)
+- [A new token silently lacked its application's keys](bugs/keys-lost-with-a-new-token.md)
+- [The keys of an HTTP session were unreachable after a rotation](bugs/keys-of-ended-http-sessions.md)
+- [A large commit deposed one leader after another](bugs/large-commit-failovers.md)
+- [Large commits stop the service clock](bugs/large-commits-stop-timers.md)
+- [Large defaults disabled the check of all defaults](bugs/large-defaults.md)
+- [A large join trapped without suspending its component](bugs/large-join-skips-suspension.md)
+- [A parameter's large defaults blocked upgrades](bugs/large-parameter-defaults.md)
+- [Large records blocked the rebuild of a 0.1 module](bugs/large-records-block-rebuild.md)
+- [A late discard deleted the keys of a reopened session](bugs/late-discard-of-keys.md)
+- [Late subscriptions withheld a proof](bugs/late-subscriptions-withhold-proof.md)
+- [Timers ran up to 74 s late](bugs/late-timers.md)
+- [Later results extend a join's timeout](bugs/later-results-extend-join-timeout.md)
+- [A leg that was sent under release 0.2 was cancelled after the upgrade](bugs/leg-sent-under-release-0-2.md)
+- [Termination cancelled a leg to a call that was already answered](bugs/leg-to-answered-call.md)
+- [Termination cancelled a leg whose promise's outcome was still propagating](bugs/leg-to-delayed-answer.md)
+- [Termination cancelled a leg to a chain of resolved promises](bugs/leg-to-resolved-chain.md)
+- [Termination cancels a leg to a promise that is already resolved](bugs/leg-to-resolved-promise.md)
+- [Termination cancels a leg that waits for a promise](bugs/leg-to-unresolved-promise.md)
+- [`list --problems` omitted dead letters](bugs/listed-dead-letters.md)
+- [A `$ref` in start arguments passed another object](bugs/local-name-in-start-arguments.md)
+- [A restarted node found its log locked](bugs/log-lock-at-restart.md)
+- [A failover reorders messages in a long promise chain](bugs/long-chain-failover-order.md)
+- [A long promise chain holds unrelated timers](bugs/long-chain-holds-timers.md)
+- [Tests that release 0.2 had loosened](bugs/loosened-tests.md)
+- [A forced control group made a revoked token valid again](bugs/lost-revocation.md)
+- [A lost shard denied a keyed call that had run](bugs/lost-shard-denies-keyed-call.md)
+- [`migrate` ran another type's step](bugs/migration-by-another-type.md)
+- [`migrate` ran the step of a collection that only a `previous` type holds](bugs/migration-by-previous-type.md)
+- [`migrate` omits the marker of a handler without a receiver](bugs/migration-omits-handler-marker.md)
+- [`migrate` copies the root's state to another object's entry](bugs/migration-reads-root.md)
+- [A rollback put one owner's field on another's value](bugs/misplaced-fields.md)
+- [Modules of the 0.3 SDK that nodes of release 0.2 deployed](bugs/modules-deployed-under-0-2.md)
+- [A move never ended while its leader could not reach the new node](bugs/move-across-failed-link.md)
+- [One map of maps blocked `migrate`](bugs/nested-map-blocks-migrate.md)
+- [A new leader repeated a poll until its clock caught up](bugs/new-leader-repeats-polls.md)
+- [A map whose only key is `None` traps after a rollback](bugs/none-key-after-rollback.md)
+- [A map with the key `None` makes an equal repeat a conflict](bugs/none-key-conflict.md)
+- [Release 0.1's `backup` aborted against newer nodes](bugs/old-backup-command.md)
+- [An old disk led a group that had grown](bugs/old-sole-voter.md)
+- [A watcher of release 0.2 blocked upgrades](bugs/old-watcher-blocks-upgrades.md)
+- [A default changed in a field that was omitted as empty](bugs/omitted-default-field-changes.md)
+- [`migrate` failed for one type under two wrappers](bugs/one-default-blocks-migrate.md)
+- [A one-way message that fails after a tail call leaves no dead letter](bugs/one-way-tail-call.md)
+- [An outage refuses a call with a new idempotency key](bugs/outage-refuses-keyed-call.md)
+- [One barrier for all outcomes in transit](bugs/outcome-barrier.md)
+- [A keyed call got the outcome of a later use of its key](bugs/outcome-of-reused-key.md)
+- [Committed outcomes were dropped far above a client's quota](bugs/outcomes-above-the-quota.md)
+- [A client's outcomes filled one node's disk](bugs/outcomes-fill-small-disk.md)
+- [A closed HTTP session kept outcomes that nobody could fetch](bugs/outcomes-of-closed-sessions.md)
+- [`token revoke` failed after revoking its own token](bugs/own-token-revocation.md)
+- [A panicking default function could not be fixed](bugs/panicking-default-blocks-upgrade.md)
+- [A failed `cluster init --add` blocked its repetition](bugs/partial-node-directory.md)
+- [Paused voters reissue their stale map](bugs/paused-control-reissues-map.md)
+- [A paused leader counts its outage as service time](bugs/paused-leader-service-time.md)
+- [A waiting Python import blocks release and close](bugs/pending-import-blocks-release.md)
+- [A direct message overtook its sender's pipelined ones](bugs/pipelined-message-order.md)
+- [A repeat that was pipelined behind large requests ran again](bugs/pipelined-repeat-behind-large-requests.md)
+- [A pipelined HTTP repeat ran again after its key had expired](bugs/pipelined-repeat-runs-again.md)
+- [A poll delays short timers and back-off](bugs/poll-delays-short-timer.md)
+- [A poll missed a result that reached its follower between two answers](bugs/poll-misses-forwarded-result.md)
+- [A polled timer overtakes a payment in a short outage](bugs/poll-misses-payment.md)
+- [A long chain of promises fails a message](bugs/promise-chain-limit.md)
+- [The value of a promise argument changed its meaning](bugs/promised-arguments.md)
+- [A promise argument lost a field that moved to a nested struct](bugs/promised-field-moved.md)
+- [A proof runs before a join after a leader change](bugs/proof-before-join-after-failover.md)
+- [A follower's proof runs before a join of its result](bugs/proof-before-join-of-follower.md)
+- [A proof ran before a join that held its contract's result](bugs/proof-before-join.md)
+- [A proof overtook a result in a fan-out or a third shard](bugs/proof-behind-results.md)
+- [Each proof doubled a component's multiplying retries](bugs/proofs-multiply-retries.md)
+- [Each proof rescanned its receiver's delayed rejections](bugs/proofs-rescan-rejections.md)
+- [Each cancelled await kept memory](bugs/python-cancelled-await.md)
+- [Python's `close` returns although calls were refused](bugs/python-close-hides-refused-calls.md)
+- [Python's `close` returned although calls were not saved](bugs/python-close-hides-unsaved-calls.md)
+- [Python dropped the fields of a dataclass](bugs/python-dataclass-fields.md)
+- [A dropped keyed Python session never expired](bugs/python-dropped-session.md)
+- [A Python client hung after `fork`](bugs/python-fork.md)
+- [A caught `KeyboardInterrupt` blocked a Python session](bugs/python-interrupt.md)
+- [Python's `with` block deleted a keyed session's outcomes](bugs/python-keyed-session-exit.md)
+- [A keyed Python session refused new keys after its `with` block](bugs/python-left-session-keys.md)
+- [Python refused or changed dataclasses that release 0.2 sent](bugs/python-mapping-dataclass.md)
+- [`call_with_key(None, ...)` made a call without a key](bugs/python-missing-key.md)
+- [Python encoded nested sets in exponential time](bugs/python-nested-sets.md)
+- [The `pending` of a Python timeout gave `None`](bugs/python-pending-operations.md)
+- [A crashed Python process's results stay in its keyed session](bugs/python-predecessor-results.md)
+- [Reopening a Python session discarded pending results](bugs/python-reopen-discards-pending-result.md)
+- [Reopening a Python session fences a pending keyed call](bugs/python-reopen-fences-keyed-call.md)
+- [Python changes an empty `UserDict` dataclass](bugs/python-user-dict-dataclass.md)
+- [A queued proof overtook the result of a later watch](bugs/queued-proof-order.md)
+- [A raised retention lets a long-delayed repeat run again](bugs/raise-readmits-forgotten-key.md)
+- [A change of timing made 150 simulated seeds miss a required path](bugs/rare-shard-replacement.md)
+- [A delayed release, and a predecessor without a process ID](bugs/raw-grpc-races.md)
+- [Rebuilt 0.1 code retried for ever](bugs/rebuilt-retries.md)
+- [The recount took an early receipt for a second resolver](bugs/recount-misreads-receipt.md)
+- [A voter that was created again could restart its shard empty](bugs/recreated-voter.md)
+- [A redelivered spawn to a promise escaped its tree](bugs/redelivered-pipelined-spawn.md)
+- [A redelivered spawn escaped its tree](bugs/redelivered-spawn.md)
+- [A redelivered proof overtook redelivered payments](bugs/redelivery-order.md)
+- [A handler that was redelivered under release 0.2 vanished at its termination](bugs/redelivery-under-release-0-2.md)
+- [A reference from a repeated key vanished](bugs/reference-in-repeated-result.md)
+- [A mistyped `$ref` designated a later component](bugs/reference-to-absent-component.md)
+- [One refused dead letter stops the redelivery of others](bugs/refusal-stops-redelivery.md)
+- [A refused override printed success](bugs/refused-overrides.md)
+- [A keyed call failed with "no effect", and then ran](bugs/refused-resend.md)
+- [Replaced founders formed a second cluster](bugs/reinstalled-founders.md)
+- [A relayed proof overtakes a join that backs off](bugs/relayed-proof-before-join.md)
+- [A relayed proof overtook a watched result](bugs/relayed-proof.md)
+- [Relayed calls committed and were never answered](bugs/relayed-responses.md)
+- [A relayed proof overtakes its component's relayed result](bugs/relayed-result-with-proof.md)
+- [A proof overtook a result that a relay follows after it has settled](bugs/relayed-settled-result.md)
+- [A retry loop on a relayed upgrade rejection never ended](bugs/relayed-upgrade-rejection.md)
+- [A manual session's release was ignored before the discard](bugs/release-before-discard.md)
+- [A release overtook a keyed call](bugs/release-overtakes-keyed-call.md)
+- [A saved call was refused because its node had been removed](bugs/removed-node-refuses-saved-call.md)
+- [A rename inside a defaulted struct changed an idle record](bugs/renamed-field-in-default.md)
+- [A reopened session expired while its client was connected](bugs/reopened-session-timeout.md)
+- [A session's repeat after a new deployment read as having no effect](bugs/repeat-after-deploy.md)
+- [A delayed repeat ran again after its key had expired](bugs/repeat-after-key-expiry.md)
+- [A repeat during a new deployment reads as having no effect](bugs/repeat-during-deploy.md)
+- [A repeated restore told the operator to discard a restored cluster](bugs/repeated-finished-restore.md)
+- [A repeated `replace-shards` timed out](bugs/repeated-replacement.md)
+- [A repeated restore clears a shard that is in use](bugs/repeated-restore-clears-shard.md)
+- [A repeated `upgrade` or `rollback` took effect twice](bugs/repeated-upgrade.md)
+- [A replaced shard denied a keyed call that had run](bugs/replaced-shard-denies-keyed-call.md)
+- [A keyed call ran again after `replace-shards`](bugs/replacement-loses-keys.md)
+- [A sessionless keyed HTTP call ran again after `replace-shards`](bugs/replacement-loses-sessionless-keys.md)
+- [A dead letter of `replace-shards` could not reach its running recipient](bugs/replacement-refuses-live-recipient.md)
+- [Reproductions did not interrupt a restore](bugs/reproductions-ignored-sigint.md)
+- [A late resend ran again after its key had expired](bugs/resend-after-key-expiry.md)
+- [Reservations for outcomes deadlocked a client](bugs/reservation-deadlock.md)
+- [A restart made a fenced history serve again](bugs/restart-reverses-fence.md)
+- [Spawns landed in a dedicated shard during a restore](bugs/restore-dedicated-shards.md)
+- [A restore extends the timers of an idle shard](bugs/restore-extends-idle-timer.md)
+- [A restore waited for ever for a dead node](bugs/restore-with-dead-founder.md)
+- [After a restore, a token joined another client](bugs/restored-token-joins-other-client.md)
+- [A proof overtook a result that contained another proof](bugs/result-with-proof-order.md)
+- [The log for a stopped follower filled its leader's disk](bugs/retained-log-fills-disk.md)
+- [A proof or timeout overtook a retried result](bugs/retried-result-order.md)
+- [A method's error for a retried call reads as an unknown outcome](bugs/retry-error-reads-as-unknown.md)
+- [A pipelined tail call hid the unknown outcome of a retry](bugs/retry-hides-outcome-behind-pipeline.md)
+- [A retry hid an unknown outcome](bugs/retry-hides-unknown-outcome.md)
+- [A wait cycle hides the unknown outcome of a retried call](bugs/retry-in-cycle.md)
+- [Paused voters serve again after a forced recovery](bugs/returning-voters.md)
+- [A stored sequence number returned another call's result](bugs/reused-sequence-numbers.md)
+- [A reference name designated another object](bugs/reused-session-names.md)
+- [A revocation does not reach a node that is cut off](bugs/revocation-and-partitions.md)
+- [The handler of an object that was revoked in its first delivery ran on the root](bugs/revoked-object-not-recorded.md)
+- [An audit record lost its token's label](bugs/revoked-token-label.md)
+- [`rollout rollback` undid too little, or too much](bugs/rollout-rollback.md)
+- [A soak passed without evidence](bugs/rollout-soak.md)
+- [A rollback misplaced a field between objects of the root's kind](bugs/root-kind-rollback.md)
+- [A field stayed with the root after its value moved](bugs/root-moved-after-rollback.md)
+- [A timer of another object of the root's kind ran on the root](bugs/root-replaces-object.md)
+- [`migrate` stored the root if the step also dropped a reference to it](bugs/root-slot-count.md)
+- [A field stayed with the root after a swap](bugs/root-swapped-after-rollback.md)
+- [Route resets keep a Python client on a partitioned node](bugs/route-resets-hold-python.md)
+- [A client's failed one-way messages fill a router's quota](bugs/router-dead-letter-quota.md)
+- [Old voters displace a running survivor that has no quorum](bugs/running-survivor-displaced.md)
+- [A Rust client's map arrived as a reference](bugs/rust-argument-map.md)
+- [Waiting imports blocked a Rust session in a healthy shard](bugs/rust-imports-block-session.md)
+- [A client's answered send to a resolved promise was overtaken](bugs/send-to-resolved-promise.md)
+- [An answered send to a resolved but unwatched promise is overtaken](bugs/send-to-unwatched-promise.md)
+- [Queued proofs wait for later joins, one after another](bugs/serialized-held-proofs.md)
+- [At the session limit, a stored key reads as having no effect](bugs/session-limit-refuses-stored-key.md)
+- [Half a trade in the settlement example](bugs/settlement-traps.md)
+- [An upgrade changed the default of the second type that shares an entry name](bugs/shared-entry-defaults.md)
+- [A map's entry vanished if another map's key had its variant](bugs/shared-key-variants.md)
+- [One client's HTTP sends held every HTTP caller of a component](bugs/shared-lane-credit.md)
+- [A SIGTERM during a repair was lost](bugs/sigterm-in-repair.md)
+- [Alerts that stayed silent](bugs/silent-alerts.md)
+- [`migrate` skipped the records of a rolled-back version](bugs/skipped-migrations.md)
+- [A terminated target hides a rollout's traps](bugs/skipped-target-hides-traps.md)
+- [Latency on a slow link depended on the size of an earlier upload](bugs/slow-link-test-and-module-size.md)
+- [The Rust client never received a large result on a slow link](bugs/slow-link.md)
+- [Slow links withheld a proof](bugs/slow-links-withhold-proof.md)
+- [Commands answered from a cut-off node's map](bugs/stale-map-answers.md)
+- [The stale node of two refuses a valid token](bugs/stale-node-of-two.md)
+- [A session that predated a move ran a key again](bugs/stale-session-repeats-call.md)
+- [A stale position file made intact stores count as damaged](bugs/stale-synced-position.md)
+- [A stall renews every session](bugs/stall-renews-sessions.md)
+- [One stalled disk stopped upgrades, and status said healthy](bugs/stalled-disk.md)
+- [An outage of the control group expired a connected Rust session](bugs/starved-keep-alive.md)
+- [A stopped survivor's map supersedes its successor](bugs/stopped-survivor-map-prevails.md)
+- [A stopped survivor deletes the replica of its successor](bugs/stopped-survivor-returns.md)
+- [An invalid command used up its idempotency key](bugs/stored-invalid-refusal.md)
+- [A stored result counted twice](bugs/stored-result-quota.md)
+- [A safe change to a strict promised struct was refused](bugs/strict-promised-arguments.md)
+- [A suspended component refused its fix](bugs/suspended-default-blocks-upgrade.md)
+- [Two positional fields of one type can be swapped unseen](bugs/swapped-positional-fields.md)
+- [An upgrade changed the error that a tail call passes on](bugs/tail-call-errors.md)
+- [Every shard keeps a row for each terminated tree](bugs/terminated-tree-records.md)
+- [Termination drops a failed handler that is queued](bugs/termination-drops-failed-handler.md)
+- [The testkit does not limit CPU time](bugs/testkit-cpu-limit.md)
+- [The testkit skipped the first points of an upgrade](bugs/testkit-upgrade-points.md)
+- [Two more forced recoveries fence voters that have not diverged](bugs/third-force-fences-ancestor.md)
+- [A `force-recover` took effect long after its timeout](bugs/timed-out-force-recover.md)
+- [A timeout ran before a payment that was confirmed in time](bugs/timeout-before-payment.md)
+- [An audit record named no token, or the wrong one](bugs/token-of-delayed-request.md)
+- [One node that lacked a new token ended Python clients](bugs/token-unknown-to-one-node.md)
+- [A new request can be taken for a resend](bugs/trace-hash-collision.md)
+- [A later result ran before a trapped message](bugs/trapped-proof-order.md)
+- [One default that read the time disabled the check of all defaults](bugs/trapping-defaults.md)
+- [One lost disk stopped a group that had demoted a dead voter](bugs/two-voter-disk-loss.md)
+- [A keyed repeat that times out reads as having no effect](bugs/unavailable-shard-denies-key.md)
+- [An unavailable shard stalls a Python client's other sessions](bugs/unavailable-shard-stalls-python.md)
+- [A default that could not be computed counted as unchanged](bugs/uncompared-defaults.md)
+- [Two kinds of copy passed for the original directory](bugs/undetected-copies.md)
+- [Nodes that knew no current address never rejoined](bugs/unknown-peer-addresses.md)
+- [An interrupted `replace-shards` listed no lost components](bugs/unlisted-lost-components.md)
+- [A shard that a survivor's map lacked lost messages, or was deleted](bugs/unlisted-shards.md)
+- [An unrecorded survivor fences the recorded one](bugs/unrecorded-survivor-fences-recorded.md)
+- [A node that never started blocked each restart of a one-node cluster](bugs/unstarted-node.md)
+- [The remedy of a refused rollback did not compile](bugs/variant-rollback-remedy.md)
+- [`vouch` of release 0.2 took effect but reported a failure](bugs/vouch-of-release-0.2.md)
+- [A vouch for a copied sole voter overwrote the majority](bugs/vouch-on-copied-sole-voter.md)
+- [`vouch` for an older disk lost commits](bugs/vouch-on-old-disk.md)
+- [`vouch` formed a second cluster on reinstalled founders](bugs/vouch-without-permit.md)
+- [A module from plain `cargo build` committed wrapped integers](bugs/wrapping-modules.md)

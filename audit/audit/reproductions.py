@@ -1,4 +1,4 @@
-"""Runs the scripts of `reproductions/manifest.txt` in parallel, and compares each verdict with its expectation."""
+"""Runs the scripts of `reproductions/` in parallel, and compares each verdict with its expectation."""
 
 import argparse
 import contextlib
@@ -10,41 +10,21 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from pathlib import Path
 
-SCRIPT_DIRECTORY = Path(__file__).parent.parent / "reproductions"
+from .declarations import SCRIPT_DIRECTORY, Reproduction, list_reproductions
+
 SCRIPT_TIMEOUT_S = 420
 CORES_PER_SCRIPT = 2
 
 
-@dataclass(frozen=True)
-class Reproduction:
-    expectation: str
-    is_runnable: bool
-    script: str
-    arguments: list[str]
-
-    @property
-    def name(self) -> str:
-        return " ".join([self.script, *self.arguments])
-
-
-def read_manifest() -> list[Reproduction]:
-    requirements = {"-": True, "root": os.getuid() == 0, "release-0.1": "VATWORK_PREVIOUS_BINARY" in os.environ}
-    requirements["release-0.2"] = "VATWORK_0_2_BINARY" in os.environ
-    reproductions = []
-    for line in (SCRIPT_DIRECTORY / "manifest.txt").read_text().splitlines():
-        match line.partition("#")[0].split():
-            case []:
-                pass
-            case ["pass" | "race" | "fail" | "manual" as expectation, requirement, script, *arguments] if (
-                requirement in requirements and (SCRIPT_DIRECTORY / f"{script}.py").exists()
-            ):
-                reproductions.append(Reproduction(expectation, requirements[requirement], script, arguments))
-            case _:
-                sys.exit(f"manifest.txt: unknown expectation, requirement or script in line={line!r}")
-    return reproductions
+def is_runnable(reproduction: Reproduction) -> bool:
+    return {
+        None: True,
+        "root": os.getuid() == 0,
+        "release-0.1": "VATWORK_PREVIOUS_BINARY" in os.environ,
+        "release-0.2": "VATWORK_0_2_BINARY" in os.environ,
+    }[reproduction.requirement]
 
 
 def run_script(script: str, arguments: list[str], log_path: Path) -> int | None:
@@ -77,7 +57,7 @@ def has_missed_trigger(log_path: Path) -> bool:
 
 def run_reproduction(reproduction: Reproduction, is_control: bool, log_directory: Path) -> str:
     """Prints and returns the result."""
-    if not reproduction.is_runnable:
+    if not is_runnable(reproduction):
         print(f"{'skipped':24}{reproduction.name}")
         return "skipped"
     log_path = log_directory / f"{reproduction.name.replace('/', '-').replace(' ', '')}.log"
@@ -103,13 +83,13 @@ def main() -> None:
     options = parser.parse_args()
     # A shell's background job ignores SIGINT, and its children inherit that unless it has a handler.
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    manifest = read_manifest()
+    entries = list_reproductions()
     for prefix in options.prefixes:
-        if not any(entry.name.startswith(prefix) for entry in manifest):
+        if not any(entry.name.startswith(prefix) for entry in entries):
             parser.error(f"no test starts with prefix={prefix!r}")
     prefixes = tuple(options.prefixes)
     selection = [
-        entry for entry in manifest if (entry.name.startswith(prefixes) if prefixes else entry.expectation != "manual")
+        entry for entry in entries if (entry.name.startswith(prefixes) if prefixes else entry.expectation != "manual")
     ]
     log_directory = Path(os.environ["VATWORK_BUILD_CACHE"]) / "logs"
     log_directory.mkdir(parents=True, exist_ok=True)

@@ -1,3 +1,4 @@
+# test: pass
 """Rust processes that make only imports and keyed calls must be able to share a session that has the default options.
 
 (a) The first process drops a `Reference`. (b) The second drops its `Reference` to a root that a joined

@@ -1,3 +1,4 @@
+# test: pass
 """Automatic cleanup of a session with a key must keep another process's import.
 
 The owner receives the imported object in the result of a numbered call, and drops it. The control keeps it.

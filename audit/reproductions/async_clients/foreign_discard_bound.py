@@ -1,3 +1,4 @@
+# test: pass
 """`discard_results(0..end)` with an `end` from an ended session must not discard the results of its successor.
 
 The application stores the number of its last processed call, and discards up to it at each start. After an

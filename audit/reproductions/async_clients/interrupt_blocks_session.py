@@ -1,3 +1,4 @@
+# test: pass
 """A Python session must still work after the application has caught a KeyboardInterrupt.
 
 Another process sends SIGINT at a random time while the application makes calls. After each signal,

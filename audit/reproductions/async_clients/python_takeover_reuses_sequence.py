@@ -1,3 +1,9 @@
+# test: pass
+# test: fail requires=release-0.2 --release-0.2
+# known issue: Lost data and wrong answers
+# trigger: A client of release 0.2 takes over a session whose previous process had unsaved calls
+# effect: It reuses their sequence numbers, so a stored number fetches another call's result.
+# avoid: Upgrade every client that opens the session, or use idempotency keys.
 """A Rust application's stored sequence number must not yield the result of a Python process that opened its session.
 
 The application stores the number of a payment, and crashes while the node is down. A Python script then opens

@@ -1,3 +1,4 @@
+# test: pass
 """`NoStoredResult` from a manual session must mean that the call was not saved.
 
 A payment runs in a keyed manual session, and the application crashes. Its token is rotated, and the

@@ -1,3 +1,4 @@
+# test: pass
 """After `resume_session`, the stored sequence number of an unsaved call must not yield another call's result.
 
 The application stores the sequence numbers of two payments, and crashes while the node is down. The

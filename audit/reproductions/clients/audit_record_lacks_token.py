@@ -1,3 +1,4 @@
+# test: pass
 """The audit record of an administrative message must name its token, also if its session has closed.
 
 The message is sent to a promise, which resolves to an `Admin` after the close. The control leaves the session open.

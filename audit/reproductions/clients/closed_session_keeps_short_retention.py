@@ -1,3 +1,4 @@
+# test: pass
 """A session that is opened after `close()` must keep its keys for its own `idle_timeout_s`, as in release 0.2.
 
 The first run uses a short timeout and closes the session. The second asks for 24 hours, makes a payment, and

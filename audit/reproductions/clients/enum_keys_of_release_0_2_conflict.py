@@ -1,3 +1,10 @@
+# test: fail requires=release-0.2
+# known issue: Lost data and wrong answers
+# trigger: A keyed call of release 0.2 is repeated after the upgrade, and its arguments hold a Rust `HashMap` or
+#   `HashSet`, a Python dictionary with enum keys, or [many maps of which 0.2 sorted only
+#   some](journal/bugs/equal-arguments-conflict.md)
+# effect: The repeat can get `conflict` instead of the outcome, although the call ran. It does not run again.
+# avoid: Finish keyed calls before the upgrade. After `conflict`, fetch the key's result instead of using a new key.
 """A repeat of a keyed call with enum keys must get its outcome after the node and the Python client are upgraded.
 
 Release 0.2 sorted a dictionary by the `repr` of its keys, which for an enum differs from the value that is sent.

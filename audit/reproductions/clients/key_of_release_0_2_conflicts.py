@@ -1,3 +1,4 @@
+# test: pass requires=release-0.2
 """An identical repeat of a keyed call that release 0.2 stored must get its outcome after the binary upgrade.
 
 The arguments are an object whose fields are not sorted, and hold a `$map` whose text keys are not sorted.

@@ -1,3 +1,4 @@
+# test: pass
 """A program that reads all of its results inside the `with` block of a keyed session must not fill its client's quota.
 
 Each run makes one keyed call, and reads two reports without a key. The control calls `close()` before it leaves the block.

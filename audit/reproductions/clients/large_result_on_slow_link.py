@@ -1,3 +1,4 @@
+# test: pass
 """`vatwork call` (the Rust client) must receive a result of 1,000,000 bytes over a link of 10 Mbit/s.
 
 A proxy at the node's client address limits the rate in both directions. The transfer needs 0.8 s, and the Python

@@ -1,3 +1,4 @@
+# test: pass
 """A node that has been cut off from most of its peers for 15 s must answer HTTP calls with 503.
 
 Two nodes of five are cut off together, and are a quorum of one shard. The call is for a shard whose quorum is on

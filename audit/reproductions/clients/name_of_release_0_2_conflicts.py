@@ -1,3 +1,10 @@
+# test: pass requires=release-0.2
+# test: fail requires=release-0.2 --child
+# known issue: Lost data and wrong answers
+# trigger: A keyed call uses a name that release 0.2 issued for a promise or a non-root object, and is repeated after
+#   that name was released and received again
+# effect: The repeat gets `conflict` instead of the outcome, although the call ran. It does not run again.
+# avoid: Hold the reference until the call's last repeat, or fetch the key's result.
 """A keyed call must get its stored outcome after `close()`, also in a session that release 0.2 opened.
 
 The application imports `bank` under release 0.2. After the binary upgrade it makes a keyed call, closes

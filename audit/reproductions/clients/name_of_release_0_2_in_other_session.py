@@ -1,3 +1,8 @@
+# test: fail requires=release-0.2
+# known issue: Lost data and wrong answers
+# trigger: A reference name that release 0.2 issued is used in another session that 0.2 opened
+# effect: It can designate that session's own object.
+# avoid: Use a name only in its session, or open new sessions after the upgrade.
 """A name from one session must not designate another object in a second session, if release 0.2 opened both.
 
 The control starts from the current binary.

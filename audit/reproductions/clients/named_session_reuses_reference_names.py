@@ -1,3 +1,4 @@
+# test: pass
 """A name that `vatwork call --session desk` returned must never designate another object under `--session desk`.
 
 The session ends by the token rotation of docs/access-control.md, and in a second case by `vatwork session close`.

@@ -1,3 +1,4 @@
+# test: pass
 """Every HTTP request that waits under one idempotency key must be answered when the result commits.
 
 Case 1: a call waits while a poller asks for /results/KEY 300 times with a short timeout. The control polls 100 times.

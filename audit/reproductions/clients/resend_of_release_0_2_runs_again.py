@@ -1,3 +1,8 @@
+# test: fail requires=release-0.2
+# known issue: Lost data and wrong answers
+# trigger: A fault delays a resend by a client of release 0.2 until its idempotency key has expired
+# effect: The call [runs again](journal/bugs/resend-after-key-expiry.md).
+# avoid: Upgrade the client.
 """One keyed call of the Python client of release 0.2 must run once, even if it is resent after its key has expired.
 
 The client's node forwards the call, and dies without the answer. The client's process then pauses, while another

@@ -1,3 +1,4 @@
+# test: pass
 """Sessionless HTTP calls that time out during a shard's outage must not each leave a session in that shard.
 
 The node has not cached the component, as after its restart or 4 idle minutes. With `--limit` there are enough calls to

@@ -1,3 +1,4 @@
+# test: pass
 """An HTTP session must expire after `idle_timeout_s` once the caller of its only waiting request has disconnected.
 
 The session holds one object, and its monitor request disconnects after 1 s. The control sends no monitor request.

@@ -1,3 +1,4 @@
+# test: pass
 """HTTP monitor requests whose callers have disconnected must not use up the client's quota.
 
 The client polls with a timeout, as it must behind a proxy. Never more than `POLLER_COUNT` requests are open, and

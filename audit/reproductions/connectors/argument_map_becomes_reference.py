@@ -1,3 +1,4 @@
+# test: pass
 """A client's argument `{None: 0}` must arrive as a map or be refused. It must not arrive as another argument's reference.
 
 The control sends `{None: 0, "cash": 1}`.

@@ -1,3 +1,6 @@
+# test: pass
+# test: pass --revoke
+# test: pass --rotate
 """The audit record of a termination must name the token that requested it.
 
 A client sends `terminate` to a promise that later resolves to an `Admin`, and closes its session. With `--rotate` it

@@ -1,3 +1,4 @@
+# test: pass
 """A failed `vatwork call` must say if the call may have taken effect.
 
 Its standard output is on a full disk. The control writes to `/dev/null`.

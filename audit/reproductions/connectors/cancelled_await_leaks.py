@@ -1,3 +1,4 @@
+# test: pass
 """Polling a Python `Pending` with `asyncio.wait_for` must not use memory for each timeout.
 
 The control polls with `wait_for_result`.

@@ -1,3 +1,6 @@
+# test: pass
+# test: pass --session-key
+# test: pass --session-key --objects
 """`DELETE` of an HTTP session must free the outcomes of its calls without a key, which nobody can fetch.
 
 Each session makes one small keyed call, reads two reports without a key, and is closed. With `--objects` it receives

@@ -1,3 +1,4 @@
+# test: manual
 """A client that closes each HTTP session after one keyed call must still be able to open sessions and make calls.
 
 All settings are the defaults, and at most 64 sessions are open at a time. The control omits the call's key.

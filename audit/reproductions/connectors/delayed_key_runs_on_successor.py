@@ -1,3 +1,4 @@
+# test: pass
 """A keyed HTTP request must run once if all of its attempts were sent before its name moved to another component.
 
 The first attempt waits, on an open connection, in a node that is cut off from its peers. Another node answers the

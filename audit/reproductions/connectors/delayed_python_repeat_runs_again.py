@@ -1,3 +1,4 @@
+# test: race
 """A Python repeat that starts while its key is stored must not run the call again.
 
 The repeat starts 1 s before the key expires, while the client's node is paused. The client changes nodes after 2 s.

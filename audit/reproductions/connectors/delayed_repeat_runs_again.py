@@ -1,3 +1,14 @@
+# test: race
+# test: race --late
+# test: race --original
+# test: race --pause
+# test: fail --proxy
+# known issue: Lost data and wrong answers
+# trigger: A proxy or the network holds a keyed HTTP repeat until its key has expired; or a sessionless one is delayed
+#   until its session has
+# effect: The call [runs again](journal/bugs/repeat-after-key-expiry.md). In the first case the node cannot tell: an
+#   HTTP request has no time of its own.
+# avoid: Stop repeating well before the retention ends.
 """A repeat that is sent while its key is stored must not run the call again, however long a fault delays it.
 
 The repeat is sent immediately after the first response, to a node that is cut off for `FAULT_DURATION_S`. The session

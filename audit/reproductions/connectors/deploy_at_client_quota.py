@@ -1,3 +1,4 @@
+# test: pass
 """`deploy` must work when the client of an operator token is past its quota, because administration always works.
 
 The control stays below the quota.

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --crash
 """An object in the result of a sessionless keyed HTTP call must be freed when its key expires, also after a disconnect.
 
 The script first opens the session in which the nodes keep the keys, to shorten their retention from 24 hours to 3 s.

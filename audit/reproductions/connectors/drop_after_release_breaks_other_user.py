@@ -1,3 +1,4 @@
+# test: pass
 """Dropping a Rust `Reference` must not release a name that another user of the keyed session holds.
 
 The owner released the name and received it again, 12 s before the other user received it. The control omits the release.

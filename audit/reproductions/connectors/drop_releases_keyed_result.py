@@ -1,3 +1,4 @@
+# test: pass
 """Automatic cleanup must not release a reference that the result of a keyed command has returned.
 
 A Rust session with default cleanup drops its `Reference` to an object while an unread keyed result mentions that object.

@@ -1,3 +1,4 @@
+# test: pass
 """Automatic cleanup must not release the reference that an unfinished `import_name` is about to return.
 
 A Rust program imports two names with `buffered(2)`. While it handles the first, a result gives it the second's root object,

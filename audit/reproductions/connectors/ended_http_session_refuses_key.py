@@ -1,3 +1,10 @@
+# test: pass --rotate-twice
+# test: fail
+# known issue: Lost data and wrong answers
+# trigger: An HTTP session without a key of its own is closed with `DELETE`
+# effect: Its idempotency keys are [deleted](journal/bugs/closed-sessions-at-limit.md). A repeat or a fetch gets
+#   `unknown_session`, with an unknown outcome.
+# avoid: Open it with an `Idempotency-Key`.
 """The ID of an ended HTTP session must answer a fetch of an unexpired key.
 
 The session has no key of its own and is closed with `DELETE`. With `--rotate-twice` it has a key, and the fetch uses its

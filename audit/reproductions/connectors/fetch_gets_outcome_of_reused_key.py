@@ -1,3 +1,6 @@
+# test: pass
+# test: pass --python
+# test: race --resend
 """A saved keyed call must not get the outcome of a later call that has reused its expired key.
 
 The first call succeeds while its HTTP node is cut off for longer than the retention. Another call then reuses the key and

@@ -1,3 +1,4 @@
+# test: pass
 """A repeat must get the outcome that its own session stores, although a former shard of the target's name is down.
 
 The session has a key and a constant shard, as the manual advises, and has never been in the former shard. The only node

@@ -1,3 +1,4 @@
+# test: pass
 """At a client's limit for pending commands, an HTTP call must get 429, and an HTTP send must still be saved.
 
 A Rust process of the same client has 440,000 pending watches, or in the control 400,000.

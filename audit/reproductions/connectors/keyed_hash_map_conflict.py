@@ -1,3 +1,4 @@
+# test: pass
 """A Rust keyed call that is repeated with an equal `HashMap` of arguments must get its stored outcome.
 
 The control repeats clones of one map, which keep its iteration order.

@@ -1,3 +1,4 @@
+# test: pass
 """Repeating `POST /sessions` with the same key and `component` must return the same session, so a payment runs once.
 
 Between the two opens, `hub` is deployed again in another shard. The payment goes to `bank`, which does not change.

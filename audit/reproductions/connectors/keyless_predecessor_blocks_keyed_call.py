@@ -1,3 +1,4 @@
+# test: pass
 """A keyed HTTP call must not need the shard of an earlier component of its name that never stored a key.
 
 That shard's only node is stopped. The control leaves it running.

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --cached-shard
 """A keyed call in a session that `open_session(shard=client.find_shard(name), key=...)` returns must run only once.
 
 `ledger` is deployed again in shard 2, and only then is the payment made and repeated, both on the same component.

@@ -1,3 +1,4 @@
+# test: pass
 """An equal repeat of a keyed HTTP request must get its outcome: "the order of an object's fields does not matter".
 
 One argument is a map from an optional category to an amount, whose only key is `None`. The repeat has the two arguments

@@ -1,3 +1,4 @@
+# test: pass
 """An HTTP call with a new idempotency key must wait through an outage, which does not count toward its retention.
 
 Both other nodes are down for longer than `idle_timeout_s`. The control has a timeout that outlasts the outage.

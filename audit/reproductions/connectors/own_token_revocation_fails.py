@@ -1,3 +1,4 @@
+# test: pass
 """`token revoke` must report success if it has revoked the token. The token is the command's own, except in the control."""
 
 from support import IS_CONTROL, create_token, run_scenario, start_cluster

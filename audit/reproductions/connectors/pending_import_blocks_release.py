@@ -1,3 +1,4 @@
+# test: pass
 """A Python import that has timed out while the control group is down must not block a session in a healthy shard.
 
 The session then releases a reference, and is closed. The control leaves out the import.

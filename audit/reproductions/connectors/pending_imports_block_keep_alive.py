@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --http
 """Imports that wait for the control group must not block a session in a healthy shard.
 
 A connected Python client with `IMPORT_COUNT` unanswered imports must keep its session. With `--http`, a call in an HTTP

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --large
 """A repeat that reaches a node while its key is stored must not run the call again, however long a partition lasts.
 
 The repeat is the second of two pipelined HTTP/1.1 requests to a node that is cut off until the key has expired. It

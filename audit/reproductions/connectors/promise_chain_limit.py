@@ -1,3 +1,9 @@
+# test: fail
+# known issue: Other defects
+# trigger: A message is sent to a chain of 66 or more promises
+# effect: It is [rejected](journal/bugs/promise-chain-limit.md), or becomes a dead letter, although the chain has no
+#   cycle.
+# avoid: Keep chains shorter.
 """A message to a promise must reach the object at the end of a chain of 66 promises, which has no cycle.
 
 docs/limits.md lists no limit for chains. The control has 60 promises.

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --suspend
 """`session.close()` and the end of its `with` block "wait until every call is saved", so they must not hide a refusal.
 
 A program starts calls without reading their results, repeats those for which `start_call` raises `OverloadedError`, and

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --takeover
 """`Session.close()` "waits until every submitted call is saved", so it must raise an error if one was not.
 
 A process is paused for longer than its session's idle timeout, then submits three calls and closes the session. With

@@ -1,3 +1,4 @@
+# test: pass
 """`close()` of a shared Python session must close it or raise an error, because only the next open raises its retention.
 
 Two clients share a session for keyed calls. The one that opened it first closes it, opens it with a retention of a day,

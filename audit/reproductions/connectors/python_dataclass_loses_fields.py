@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --class
 """Python must send a dataclass instance as the structure of its fields, and refuse a dataclass itself.
 
 The argument is a dataclass that derives from `dict`, as is done to make one JSON-serializable. With `--class`, it is the

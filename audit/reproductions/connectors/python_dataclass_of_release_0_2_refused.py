@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --mapping
 """A `dict` dataclass whose entries repeat its fields must still be sent, as release 0.2 sent it.
 
 It fills its entries from `asdict`, which converts a nested dataclass. With `--mapping`, it is a `Mapping` that wraps

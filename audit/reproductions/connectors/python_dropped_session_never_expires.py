@@ -1,3 +1,4 @@
+# test: pass
 """A keyed Python session that the program has left and no longer references must expire, and free its objects.
 
 A function makes one call in the session's `with` block and returns. The process then idles with its client open, for

@@ -1,3 +1,4 @@
+# test: pass
 """Leaving the `with` block of a keyed session keeps it open, so a call that is in progress must still get its result.
 
 The control waits for the result inside the block.

@@ -1,3 +1,4 @@
+# test: pass
 """Python clients that only wait must not exhaust their token's budget for pending commands, which holds about 400,000.
 
 Three processes each hold 40,000 monitors and one pending call. No fault is injected. Another client of the token must

@@ -1,3 +1,4 @@
+# test: pass
 """The Python client must refuse an invalid parameter with a `VatworkError`. A key of `None` must not run a call twice.
 
 The control passes valid parameters.

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --session-key
 """A keyed session keeps each outcome "even after `close()`", so a later process's repeat must not run again.
 
 The idempotency key starts with U+0000, as one in 256 that are decoded from random bytes does. With `--session-key`, the

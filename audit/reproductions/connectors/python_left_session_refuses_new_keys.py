@@ -1,3 +1,4 @@
+# test: pass
 """A keyed session stays open after its `with` block, so it must accept new keys while it is in use.
 
 One reference makes a call with a new key every 0.5 s. No fault is injected. The control has no `with` block.

@@ -1,3 +1,4 @@
+# test: pass
 """Python must encode an argument in a time that is proportional to its size.
 
 The argument is one string in 26 nested frozensets, which is 28 bytes. The control nests tuples.

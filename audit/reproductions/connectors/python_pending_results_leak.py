@@ -1,3 +1,6 @@
+# test: pass
+# test: pass --monitor
+# test: pass --answer
 """Runs of a program that leave a keyed session's `with` block during a call must not fill the client's quota.
 
 Each run reads two reports, and starts a call that is answered later. All runs share one `Client`. With `--monitor`

@@ -1,3 +1,4 @@
+# test: pass
 """A call in progress must get its result, also if the same `Client` opens its keyed session again.
 
 The control settles the call from another session.

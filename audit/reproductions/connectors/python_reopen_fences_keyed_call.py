@@ -1,3 +1,4 @@
+# test: pass
 """A keyed call in progress must get its result after its `with` block has ended and the session is opened again.
 
 The block has also made one call without a key. The control leaves that call out.

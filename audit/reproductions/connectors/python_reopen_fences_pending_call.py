@@ -1,3 +1,4 @@
+# test: pass
 """A call in progress must get its result, however long after the same `Client` has opened its keyed session again.
 
 The call is answered 7 s after the second open. The control answers it before the client's periodic fetch, at 5 s.

@@ -1,3 +1,4 @@
+# test: pass
 """A `UserDict` dataclass must be refused or arrive as its entries, whether or not it is empty.
 
 Its one field is `data`, which holds a `UserDict`'s entries. The trigger is an empty one. The control is not a dataclass.

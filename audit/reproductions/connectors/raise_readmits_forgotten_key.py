@@ -1,3 +1,4 @@
+# test: pass
 """A delayed HTTP repeat must not run again because its session's `idle_timeout_s` was raised during the delay.
 
 The repeat is sent while its key is stored, to a node that reads it and is cut off for over two retentions, so that the

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --no-fault
 """A keyed call must not run twice because an open has raised its session's `idle_timeout_s`.
 
 A repeat is sent while its key is stored, to a node that is cut off until the key has expired. The timeout is raised

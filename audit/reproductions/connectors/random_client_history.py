@@ -1,3 +1,4 @@
+# test: manual
 """Records what Python, HTTP and command-line clients send and receive under upgrades and faults, and checks it.
 
 Usage: random_client_history.py [SEED] [DURATION_S] [--control] [--corrupt-record]

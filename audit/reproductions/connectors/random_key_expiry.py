@@ -1,3 +1,4 @@
+# test: manual
 """Reuses a few idempotency keys with a short retention, while sessions are closed and nodes are killed, paused and cut off.
 
 Each request has its own tag, so the component's log tells which requests ran. Usage: random_key_expiry [DURATION_S]

@@ -1,3 +1,4 @@
+# test: manual
 """Rotates and revokes tokens under faults while HTTP, Python, Rust and command-line requests are pending.
 
 Checks each answer against the component's log of deliveries, and the audit log against each operator's requests.

@@ -1,3 +1,4 @@
+# test: pass
 """A `$ref` with the ID of no component must be refused, and must never designate a component that is created later.
 
 The ID is in another shard than the receiver. The control puts the receiver into that shard.

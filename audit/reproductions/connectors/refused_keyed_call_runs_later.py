@@ -1,3 +1,4 @@
+# test: pass
 """A keyed Python call that fails with `is_outcome_unknown` false must never run.
 
 Its first attempt waits in a paused node. Its second is refused at the quota of its client,

@@ -1,3 +1,4 @@
+# test: pass
 """A `POST /sessions` that is refused with `outcome_unknown: false` must not continue an ended session.
 
 A closed session that stores a key is opened with a shorter `idle_timeout_s`, and then with a longer one. The control

@@ -1,3 +1,10 @@
+# test: pass
+# test: fail --crash
+# known issue: Other defects
+# trigger: A Rust process with a manual session releases a name, and crashes before it discards the result that returned
+#   it
+# effect: The object is not freed until the session ends or a successor releases the name again.
+# avoid: Discard the result first.
 """An object must be freed after a manual Rust session has released it and discarded its result, in either order.
 
 The control discards first. With `--crash` the process exits between the two, and its successor discards the results.

@@ -1,3 +1,4 @@
+# test: pass
 """A keyed call must not be refused because the session releases its target afterwards.
 
 A manual Rust session with a key and a constant shard submits a keyed call to `ledger`, releases `ledger`, and awaits the

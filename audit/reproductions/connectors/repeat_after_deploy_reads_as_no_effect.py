@@ -1,3 +1,6 @@
+# test: pass
+# test: pass --python
+# test: pass --find-shard
 """A repeat of a keyed call that ran must get its outcome, or an error whose outcome is unknown.
 
 A payment runs, its component is terminated, and the name is deployed again. `vatwork call --idempotency-key`, or with

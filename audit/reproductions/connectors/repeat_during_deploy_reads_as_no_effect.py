@@ -1,3 +1,4 @@
+# test: pass
 """A repeat of a keyed HTTP request that ran must get its outcome, or an error whose outcome is unknown.
 
 A payment runs, and its component is terminated. The payment is repeated every 2 ms while `vatwork deploy` moves the name

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --http
 """A call without a key must be able to settle its client's pending keyed calls, whose outcomes are small.
 
 `client_quota_mib` is 4, and a Python session without `sheds_load` has 12 keyed calls in progress. With `--http` an HTTP

@@ -1,3 +1,4 @@
+# test: pass
 """After a restore, every audit record must have its token's label, also one that was still in its shard at the backup.
 
 Two operators call an `Admin` in turn, faster than the shard copies the records. The control backs up after the copy.

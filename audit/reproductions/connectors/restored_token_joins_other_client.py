@@ -1,3 +1,4 @@
+# test: pass
 """After a restore, a new token must get the keys of the client that had its label and grant, or be refused.
 
 Two clients have one label. The token of the one with more roots is revoked before the backup, as in the middle of a

@@ -1,3 +1,4 @@
+# test: pass
 """A resumed Rust session with an idle timeout of 2 s must stay alive while its client is connected.
 
 The control does not resume it.

@@ -1,3 +1,4 @@
+# test: pass
 """A Rust import that waits for the control group must not block a release or a close in a healthy shard.
 
 The control leaves out the import.

@@ -1,3 +1,4 @@
+# test: pass
 """Imports that wait for the control group must not block a Rust session in a healthy shard.
 
 The client abandons 300 imports after a timeout, and then calls a component. The control has 3 imports.

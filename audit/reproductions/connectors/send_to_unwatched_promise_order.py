@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --watch-first
 """An HTTP request sent after another's response must be delivered after it, also if the first was a send to a
 resolved promise that the session never watched.
 

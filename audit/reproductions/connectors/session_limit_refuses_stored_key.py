@@ -1,3 +1,4 @@
+# test: pass
 """A repeat of a keyed HTTP request that ran must get its outcome through any node, or an error with an unknown outcome.
 
 A payment runs through one node. Its client then opens sessions up to its limit in that shard, and repeats and fetches the

@@ -1,3 +1,4 @@
+# test: pass
 """A shard must keep serving when a session ends that has many recently expired idempotency keys.
 
 An HTTP session makes `KEY_COUNT` keyed calls and becomes idle. No fault is injected. The control makes fewer calls.

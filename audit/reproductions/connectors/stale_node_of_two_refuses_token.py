@@ -1,3 +1,4 @@
+# test: pass
 """A connected client with a valid token must survive an outage of a cluster of two nodes.
 
 Node 2 is down while the token is created. Then node 1 stops, node 2 starts, and node 1 follows after 8 s.

@@ -1,3 +1,4 @@
+# test: pass
 """A `$ref` to a named session's reference, in the arguments of `upgrade` or `deploy`, must not pass another object.
 
 The command must pass that object or fail. The control passes `root:COMPONENT`.

@@ -1,3 +1,4 @@
+# test: pass
 """A reference that a test received after one restore must not designate another object after a second restore.
 
 The control restores once.

@@ -1,3 +1,4 @@
+# test: pass
 """`for_each_step` must inject an upgrade before each of four queued messages in some run.
 
 The trigger is an upgrade to a module that the shard does not store yet. The control upgrades to the running module.

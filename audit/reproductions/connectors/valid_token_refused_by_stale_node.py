@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --partition
 """Connected clients with a valid token must survive an outage, also if one node missed the token's creation.
 
 Node 3 is down while the token is created. Then the other nodes stop, node 3 starts, and they follow after 5 s.

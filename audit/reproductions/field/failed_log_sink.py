@@ -1,3 +1,4 @@
+# test: pass 1
 """The nodes' standard error stops accepting writes, as when a log collector exits or hangs. Calls must go on.
 
 Usage: field/failed_log_sink [closed] [NODE] [--control]. By default the pipes of all nodes are full.

@@ -1,3 +1,4 @@
+# test: pass
 """One retry for each upgrade is served as fast as the hub can serve it.
 
 3,000 `retry_on_upgrade` calls wait at a hub. The hub begins to delegate to a backend and is upgraded, so that

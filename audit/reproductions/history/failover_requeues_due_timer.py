@@ -1,3 +1,4 @@
+# test: pass
 """A leader change delays a timer only by the time since the last commit, and later messages cannot starve it.
 
 A due timer waits for 60 earlier calls. Another sender then queues 300 calls, and the leader is stopped with SIGTERM.

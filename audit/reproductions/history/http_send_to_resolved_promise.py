@@ -1,3 +1,4 @@
+# test: pass
 """An HTTP request sent after another's response is delivered after it, if both go to one component.
 
 A session in another shard sends a one-way message of 500 KB to a promise that it has already seen resolved. After the

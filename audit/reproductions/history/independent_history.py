@@ -1,3 +1,4 @@
+# test: manual
 """Records keyed HTTP requests and pipelined session calls under faults and schema upgrades, and checks them offline.
 
 Each run also plants one violation of each class, and is inconclusive unless the checker reports every one.

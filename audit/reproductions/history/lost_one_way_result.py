@@ -1,3 +1,4 @@
+# test: manual
 """After `replace-shards`, each one-way result whose resolver was lost must leave one dead letter, and no other may.
 
 The router passes 5 resolvers to a component in the lost shard and 3 to one in an intact shard. The control loses no shard.

@@ -1,3 +1,4 @@
+# test: pass
 """A termination proof follows what the terminated component sent to the same receiver.
 
 An escrow monitors ten payers and calls each with `retry_on_upgrade()`. Each payer answers and exits in one delivery.

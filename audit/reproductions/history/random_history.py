@@ -1,3 +1,4 @@
+# test: manual
 """Runs a randomized workload under node faults and upgrades, and checks the recorded history."""
 
 import argparse

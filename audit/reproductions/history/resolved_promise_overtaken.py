@@ -1,3 +1,4 @@
+# test: pass
 """A message to a promise joins its sender's order when the sender's shard learns the resolution.
 
 A component sends numbers to a promise and resolves it. It then sends the next number, in a later delivery or the

@@ -1,3 +1,4 @@
+# test: pass
 """A timer runs after every result that its shard had saved when it was due.
 
 For each of 80 trades, an escrow calls a payer of its own shard with `retry_on_upgrade()` and sets a timeout of 2 s.

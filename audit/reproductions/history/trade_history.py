@@ -1,3 +1,4 @@
+# test: manual
 """Records trades, deferred one-way results and keyed calls after a name's move, under faults, and checks them offline.
 
 Each run plants errors in copies of its record, and is inconclusive unless the checker reports each.

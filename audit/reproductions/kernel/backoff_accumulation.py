@@ -1,3 +1,4 @@
+# test: pass
 """ "A call that is rejected and retried repeatedly backs off, by up to 1 s."
 
 One component has 500 independent calls to one callee. Each is rejected 9 times, is retried once for each

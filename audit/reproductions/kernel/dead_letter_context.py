@@ -1,3 +1,4 @@
+# test: pass
 """A failed notification is kept as a dead letter, even after its component terminates.
 
 A handler fails, and `dead-letters --show` prints its stored context. After the component has terminated the

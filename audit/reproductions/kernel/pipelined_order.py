@@ -1,3 +1,4 @@
+# test: pass
 """Messages to a promise join the sender's order when its shard learns the resolution.
 
 A component sends numbered messages to a promise. In a later delivery it resolves the promise with a receiver,

@@ -1,3 +1,4 @@
+# test: pass
 """A terminated component's callers get its proof, whatever other components do.
 
 Workers run jobs whose steps each watch one shared, fulfilled promise. The shard's leader is killed and restarted.

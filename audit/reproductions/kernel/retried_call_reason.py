@@ -1,3 +1,4 @@
+# test: pass
 """A call whose callee terminates is rejected with the reason Terminated, also under retry_on_upgrade.
 
 The control makes the same call with call().

@@ -1,3 +1,4 @@
+# test: pass
 """Later work cannot starve a timer, and a settled promise delays no bystander.
 
 Workers run jobs whose steps each watch one shared, fulfilled promise. A bystander in their shard has a pending

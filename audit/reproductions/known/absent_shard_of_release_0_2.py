@@ -1,3 +1,5 @@
+# test: pass requires=release-0.2
+# test: pass requires=release-0.2 --force
 """A cluster in which release 0.2 accepted a mistyped component ID can be backed up and recovered after its upgrade.
 
 Under release 0.2 a component calls a reference to a shard that does not exist. After the upgrade a backup, its recount

@@ -1,3 +1,4 @@
+# test: pass
 """A contract's proof must not wait for promises that were unresolved when it exited.
 
 There is no fault, and each link has a delay of 20 ms. The contract has sent legs to 100 unresolved promises of a broker.

@@ -1,3 +1,4 @@
+# test: pass
 """An upgrade whose arguments hold a proof must succeed if the terminated component has nothing queued.
 
 An admin upgrades an escrow with the proof of a contract that never contacted it. The escrow meanwhile retries a call

@@ -1,3 +1,4 @@
+# test: pass
 """A backup never holds an effect without its cause, even if a shard has diverged in a forced recovery.
 
 The payer's leader is cut off with an uncommitted payment of 1. Its successor commits a payment of 100, and is then

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --kill
 """Returning voters must not fence a follower of the history that fences them.
 
 One survivor is forced, once, and its group grows to three voters. It runs throughout. One follower restarts while the

@@ -1,3 +1,4 @@
+# test: pass
 """Above the client's quota, new commands must fail with `Invalid`, and stored keys and releases must work.
 
 The trigger is 40 saved keyed calls whose outcomes total five times `client_quota_mib`. The control's total 1.5 times.

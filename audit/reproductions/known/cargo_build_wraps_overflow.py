@@ -1,3 +1,4 @@
+# test: pass
 """A project from `vatwork new` is built with `cargo build --release`. An overflow must not commit."""
 
 from support import IS_CONTROL, Cluster, build_module, run_reproduction

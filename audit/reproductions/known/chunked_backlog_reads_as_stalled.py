@@ -1,3 +1,4 @@
+# test: pass
 """A due timer must wait for a backlog whose large messages advance in chunks, without any fault.
 
 Each payer commits a document of 1 MB and then a payment, before any escrow's timer is set. The links have a delay of

@@ -1,3 +1,4 @@
+# test: pass
 """A component that passes a `#[cfg]` parameter on in a tail call must build, as it does under release 0.2.
 
 The control assigns the call to a variable first.

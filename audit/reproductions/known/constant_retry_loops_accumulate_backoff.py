@@ -1,3 +1,9 @@
+# test: pass
+# test: fail --bystander
+# known issue: Other defects
+# trigger: A handler that already backs off starts over 16 retry loops
+# effect: Their first delays [add up](journal/bugs/joined-retry-backoff.md), once: 19 s for 20 loops.
+# avoid: Start the loops from a method.
 """A constant number of retry loops must keep a back-off of about 1 s. Each loop joins two calls.
 
 A handler starts 100 loops once, after two rejections of one call. With --control a method starts them.

@@ -1,3 +1,6 @@
+# test: pass
+# test: pass --nested
+# test: pass --memory
 """Invalid arguments below the size limit must be rejected with `InvalidArguments`, and must not stop the callee.
 
 The trigger is 100,000 tagged enums that are written as arrays, whose decoding exhausts the fuel. With `--nested` it is

@@ -1,3 +1,8 @@
+# test: fail
+# known issue: Hangs and crashes
+# trigger: A callee's error exceeds the limits of a watcher with `on_trap = suspend` when `get_error` decodes it
+# effect: The watcher is [suspended](journal/bugs/costly-error-suspends.md) for all callers.
+# avoid: Use `on_trap = reject` for a component with untrusted callees.
 """A counterparty's error must not suspend a watcher that has `on_trap = suspend`.
 
 The counterparty fails with 300 KB that take over 32 MiB when `get_error` decodes them. The control's error is a tenth

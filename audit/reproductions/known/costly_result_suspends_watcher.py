@@ -1,3 +1,13 @@
+# test: pass
+# test: pass --rejection
+# test: fail --decodable
+# test: fail requires=release-0.2 --sdk-0.2
+# known issue: Hangs and crashes
+# trigger: A callee's result decodes just within the limits of a watcher with `on_trap = suspend`, and leaves too little
+#   for its handler; or it exceeds them in a join; or the watcher is a module of the 0.1 or 0.2 SDK, and the result
+#   exceeds them
+# effect: The watcher is [suspended](journal/bugs/costly-result-suspends.md) for all callers.
+# avoid: Use `on_trap = reject` for a component with untrusted callees.
 """A counterparty's answer must not suspend a watcher that has `on_trap = suspend`.
 
 The counterparty returns 300 KB that take over 32 MiB when decoded. With `--rejection` it fails with causes of just

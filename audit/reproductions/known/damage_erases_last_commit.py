@@ -1,3 +1,4 @@
+# test: pass
 """The end of a sole replica's log is zeroed, from the frame of its last call on. It must not serve without that call.
 
 The control leaves the end marker intact.

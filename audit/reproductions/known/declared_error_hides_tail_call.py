@@ -1,3 +1,10 @@
+# test: fail
+# known issue: Lost data and wrong answers
+# trigger: An upgrade changes an error type that a method passes on, as by a tail call, or one of a module of the 0.1
+#   SDK
+# effect: Accepted, even if the method returns `Result<Reply<T>, E>`. Callers [misread the
+#   error](journal/bugs/tail-call-errors.md), or cannot decode it.
+# avoid: Keep such types unchanged. For a callee with another error type, add a method with a new name.
 """A method returns `Result<Reply<T>, E>`, and an upgrade changes the error type of its tail call.
 
 The upgrade must be refused, or the error must stay decodable. The control upgrades to the unchanged source.

@@ -1,3 +1,4 @@
+# test: pass
 """A voter is down and being replaced, a second loses its disk, and the first returns. The shard must serve again.
 
 The control lets the first return before its replacement begins.

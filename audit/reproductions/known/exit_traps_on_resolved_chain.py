@@ -1,3 +1,4 @@
+# test: pass
 """A delivery that sends to a fully resolved chain of two promises must be able to exit.
 
 With --control the chain has one promise.

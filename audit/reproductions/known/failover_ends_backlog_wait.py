@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --kill
 """A due timer must wait for a reported backlog that advances, also after its shard's leader has changed.
 
 A payer commits a burst and then a payment, before the escrow's timer is set. The links have a delay of 20 ms, so the

@@ -1,3 +1,4 @@
+# test: pass
 """Messages that follow a long chain of fulfilled promises must keep their sender's order across a failover.
 
 One delivery sends three messages to the chain and a fourth directly to the object at its end. The leader is killed

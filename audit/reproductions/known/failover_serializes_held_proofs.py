@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --suspend
 """Proofs that are held for incomplete joins must not wait for later joins, one after another, under a new leader.
 
 An escrow steadily joins a relayed price with one that takes 4 s. A hub sends it the proofs of 20 unrelated contracts, and

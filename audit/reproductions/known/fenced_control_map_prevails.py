@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --wipe
 """A fenced survivor of the control group must not impose its cluster map on the history that serves.
 
 Two of three nodes are down. Both shards are forced on node 1, which then changes its map 30 times and is stopped, as

@@ -1,3 +1,4 @@
+# test: pass
 """A fenced replica must keep its data until the operator has chosen a history, wherever the serving replicas move.
 
 The fenced nodes are stopped, as docs/operations.md says. The forced survivor's node is drained meanwhile, and they start

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --result
 """A terminated sender whose messages wait for credit must hold neither unrelated proofs nor other senders.
 
 A hub monitors a contract, forwards its 2,000 final messages to a suspended archive, and runs out of credit. A second

@@ -1,3 +1,4 @@
+# test: pass
 """A sender whose messages wait for credit must not hold other senders' messages, even once it has terminated.
 
 A hub forwards a contract's 2,000 final messages to a suspended archive, and runs out of credit. A bystander then calls

@@ -1,3 +1,8 @@
+# test: fail
+# known issue: Security
+# trigger: Over 5,120 simultaneous TLS handshakes, or a flood from a client's own address
+# effect: That client's handshakes are [evicted](journal/design/connection-budgets.md#what-remains).
+# avoid: Restrict access to the client port.
 """Idle connections from a client's own address must not evict its TLS handshake.
 
 A low limit on open files keeps the node's budget small. In the control they come from another address.

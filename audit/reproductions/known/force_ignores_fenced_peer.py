@@ -1,3 +1,4 @@
+# test: pass
 """`force-recover` must refuse a survivor if a reachable replica of the same history has a newer log.
 
 Of the voters that had replaced a forced survivor, one has missed 10 confirmed writes. Another returns and is fenced.

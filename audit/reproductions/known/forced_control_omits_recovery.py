@@ -1,3 +1,10 @@
+# test: fail
+# known issue: Lost data and wrong answers
+# trigger: The control group and a shard have each been forced before. The shard is forced again, and voters that had
+#   replaced the survivor return while it restarts
+# effect: They [fence the survivor](journal/bugs/forced-control-omits-recovery.md), and serve without its confirmed
+#   writes.
+# avoid: Wipe the old voters before they start again.
 """Old voters must not serve after a forced recovery, although the control group was forced in an earlier incident.
 
 In the first incident the shard and the control group are forced. The lost nodes are wiped, and the cluster is healthy again.

@@ -1,3 +1,13 @@
+# test: pass --revocation --informed-node
+# test: fail
+# test: fail --revocation
+# known issue: Lost data and wrong answers
+# trigger: `force-recover` from a survivor that lacks commits which only clients saw, or which was last elected under
+#   release 0.1
+# effect: The shard [serves its stale state](journal/design/lost-shards.md#what-remains), which in the first case is
+#   inherent. In the second a peer can also drop its new messages. A forced control group loses a token's revocation
+#   [unless a node that has it returns](journal/bugs/lost-revocation.md).
+# avoid: Start a missing voter instead. After forcing shard 0, check `token list`.
 """A forced survivor that lacks a commit which only a client saw must not serve the earlier state.
 
 With `--revocation` the commit is a token's revocation. The control stops the survivor after the commits.

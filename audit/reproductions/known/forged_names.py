@@ -1,3 +1,4 @@
+# test: pass
 """A syscall with a name that the component has dropped, or never held, must trap or have no effect.
 
 The control keeps the names, and shows that the same syscalls succeed with them.

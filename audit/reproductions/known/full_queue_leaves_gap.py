@@ -1,3 +1,9 @@
+# test: fail
+# known issue: Lost data and wrong answers
+# trigger: A pipelined call is refused: in Rust for any overload, and in Python for a [cause](docs/overload.md#causes)
+#   other than `target_queue`, such as a full queue
+# effect: [Later calls run](journal/bugs/gaps-after-a-refusal.md) without it. The caller does get the refusal.
+# avoid: Await a call before one that depends on it, or turn off `sheds_load`.
 """A Python session's pipelined call must not run after an earlier one whose refusal the application has not read.
 
 The calls fill the queue of a suspended component. The control sets `sheds_load=False`.

@@ -1,3 +1,4 @@
+# test: pass
 """A soak in which no canary had a delivery must not release the other components. The control calls them all."""
 
 import time

@@ -1,3 +1,4 @@
+# test: pass
 """A gRPC client imports the ID of no component. The name must never designate a component that is created later.
 
 The ID is in another shard than the session. The control opens the session in that shard.

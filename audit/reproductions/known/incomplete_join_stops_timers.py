@@ -1,3 +1,11 @@
+# test: pass
+# test: fail --own-timer
+# known issue: Hangs and crashes
+# trigger: An escrow joins a contract's result with a promise that its own timer resolves, and is sent the contract's
+#   proof in a message
+# effect: The timer [waits behind that proof](journal/bugs/join-stops-timers.md) for 10 s, and the proof then runs
+#   before the join.
+# avoid: Watch the contract's result by itself.
 """An incomplete join must not stop its component's timers.
 
 An escrow has a join with a relayed price. It then calls an unrelated, terminated contract through a relay, so the

@@ -1,3 +1,4 @@
+# test: manual
 """A shard must serve again within about a second of its leader's exit, however many incomplete joins it has.
 
 A component has many joins of two shared promises. The first settles, and the leader is killed. The control waits 35 s

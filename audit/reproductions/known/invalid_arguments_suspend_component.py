@@ -1,3 +1,12 @@
+# test: pass
+# test: pass --sequence
+# test: fail requires=release-0.2 --sdk-0.2
+# known issue: Hangs and crashes
+# trigger: A caller sends invalid arguments that exhaust the memory of a module of the 0.1 or 0.2 SDK with `on_trap =
+#   suspend`
+# effect: The component is [suspended](journal/bugs/invalid-arguments-suspend.md) for all callers although no method
+#   ran, and `resume` traps again.
+# avoid: Rebuild the module.
 """Invalid arguments below the size limit must be rejected with `InvalidArguments`, and must not stop the callee.
 
 The trigger is an unknown field with 600,000 elements in a tagged enum. With `--sequence` it is a mistyped element

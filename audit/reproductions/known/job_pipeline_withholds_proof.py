@@ -1,3 +1,4 @@
+# test: pass
 """A contract's proof must arrive while unrelated components keep a bounded number of jobs pending.
 
 A coordinator has 16 pending calls to a worker in another shard. Each result follows that of the previous call, and each

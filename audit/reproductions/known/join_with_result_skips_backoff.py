@@ -1,3 +1,4 @@
+# test: pass
 """A call that is rejected and retried repeatedly backs off, also if it is joined with a call that succeeds.
 
 A component joins two calls and repeats both while the second is rejected. In the control both are rejected.

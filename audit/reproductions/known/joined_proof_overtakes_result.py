@@ -1,3 +1,4 @@
+# test: pass
 """A proof in a join of a monitor with a result must follow the result that the escrow already watches.
 
 The contract has resolved a hub's promise and exited. In one delivery the escrow watches that promise, and then makes

@@ -1,3 +1,4 @@
+# test: pass requires=release-0.1
 """The unchanged rebuild of a module of the 0.1 SDK must be accepted, also with an enum key and records of 1 MB.
 
 The control has records of 500 kB.

@@ -1,3 +1,4 @@
+# test: pass
 """A contract's proof must arrive although other components keep reading its earlier results.
 
 There is no fault. A hub stores the settled promises of its calls to the contract, and readers in other shards fetch and

@@ -1,3 +1,4 @@
+# test: pass
 """A join holds a contract's proof for at most 10 s after the last result that the contract gave before it exited.
 
 The join also has 7 prices that a bank decides at intervals of 5 s, after the contract has exited. The escrow requested

@@ -1,3 +1,4 @@
+# test: pass requires=release-0.2
 """A contract sent a leg to another shard's promise under release 0.2. It must arrive if that resolves before the exit.
 
 After the binary upgrade, the seller resolves the promise while its link to the contract's shard fails for 1 s. The

@@ -1,3 +1,4 @@
+# test: pass
 """An upgrade that only adds a log line with `{self:?}` to a method with a tail call must be accepted.
 
 The control formats `self` with `{:?}`.

@@ -1,3 +1,4 @@
+# test: pass
 """A component's messages to its own chain of promises must not hold the timer of an unrelated component.
 
 With --control the chain has 60 promises.

@@ -1,3 +1,12 @@
+# test: pass
+# test: fail --paused
+# known issue: Lost data and wrong answers
+# trigger: Voters that were only paused or cut off run on after `force-recover`, or voters that had replaced the
+#   survivor restart. They reach neither the running survivor nor a node whose map records the recovery
+# effect: They acknowledge writes that are then lost. This is [inherent](journal/bugs/returning-voters.md). If the
+#   control group was down throughout, their history can [prevail](journal/bugs/restart-reverses-fence.md) over a
+#   restarting survivor or follower, which is fenced.
+# avoid: Stop their processes before you force the shard, and wipe them before they start again.
 """Two voters return after `force-recover` from the third, and reach it only later. No acknowledged write may be lost.
 
 They restart on their old disks. With `--paused` their processes were only paused. In the control they do not return.

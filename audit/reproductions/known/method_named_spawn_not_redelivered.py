@@ -1,3 +1,4 @@
+# test: pass
 """A terminated sender's dead letter must be redeliverable, whatever its method is called.
 
 The trigger is an application's method named `spawn`. The control calls an equal method named `create`.

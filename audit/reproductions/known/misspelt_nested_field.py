@@ -1,3 +1,8 @@
+# test: fail requires=release-0.1
+# known issue: Lost data and wrong answers
+# trigger: An argument for a module of the 0.1 SDK has a misspelt nested field
+# effect: The module ignores it, so an order loses its limit.
+# avoid: Rebuild the module with the current SDK.
 """A module of the 0.1 SDK must refuse a misspelt field inside an argument. The control uses the current SDK."""
 
 from support import IS_CONTROL, Cluster, build_module, run_reproduction

@@ -1,3 +1,8 @@
+# test: fail requires=release-0.2
+# known issue: Lost data and wrong answers
+# trigger: Plain Cargo built a module of the 0.1 or 0.2 SDK, or a dependency of any module, without `overflow-checks`
+# effect: It is accepted, and [commits wrapped integers](journal/bugs/wrapping-modules.md).
+# avoid: Build it with `vatwork build`.
 """A module of the 0.2 SDK is built with `cargo build --release`. It must be refused, or not commit an overflow.
 
 The control builds it with `vatwork build` of that release.

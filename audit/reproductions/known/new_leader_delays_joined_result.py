@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --timer
 """A payer's proof must follow its result, also if that is in a join whose back-off spans a change of leader.
 
 The payer exits as soon as the restarted node leads. With `--timer` it stays, and each attempt has a timeout instead.

@@ -1,3 +1,12 @@
+# test: pass
+# test: pass --image
+# test: pass --lagging-peer
+# test: fail --block-image
+# known issue: Lost data and wrong answers
+# trigger: A cluster's first node starts from a block-level image taken before the cluster grew, or from such a copy on
+#   which release 0.1 or 0.2 has since run, and reaches no peer
+# effect: It serves its old state until a peer reaches it. The writes that it acknowledges meanwhile are lost.
+# avoid: Delete such images and copies, or set `seeds` outside the image.
 """One node restarts, in a partition, on a disk from when it was its shard's sole voter. It must not serve from it.
 
 Default: three founders, and `set-replicas` rose from 1 to 3.

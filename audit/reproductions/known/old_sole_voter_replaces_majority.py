@@ -1,3 +1,4 @@
+# test: pass
 """An old sole voter must not displace its grown group once every node is reachable.
 
 `set-replicas` rose from 1 to 3, and a majority acknowledged a write. All nodes stop. One starts first, on a disk from

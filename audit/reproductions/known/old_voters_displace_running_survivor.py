@@ -1,3 +1,4 @@
+# test: pass
 """Returning voters must not displace a forced history whose survivor runs, but has no quorum for a moment.
 
 One survivor is forced, once, and its group grows to three voters. The survivor runs throughout. The other two are

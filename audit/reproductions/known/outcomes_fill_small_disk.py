@@ -1,3 +1,10 @@
+# test: pass requires=root
+# test: fail requires=root --default-quota
+# known issue: Lost data and wrong answers
+# trigger: A client's quota, by default at least 16 GiB, is above the free space of one node's disk, and it stores that
+#   much
+# effect: That node can [stop](journal/bugs/outcomes-fill-small-disk.md) within seconds. No data is lost.
+# avoid: Set `client_quota_mib` well below the smallest disk's available space.
 """A client with `client_quota_mib=4` must not stop a node by filling its disk.
 
 It needs root. One session has 400 calls saved at a suspended component, and each returns 1 MB after the resumption.

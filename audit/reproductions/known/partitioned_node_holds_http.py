@@ -1,3 +1,4 @@
+# test: pass
 """A node that reaches no peer must answer an HTTP call, with 503 if need be, or fail its health check."""
 
 import time

@@ -1,3 +1,10 @@
+# test: fail
+# known issue: Lost data and wrong answers
+# trigger: The control group has been forced before, and is forced again. Its paused voters resume while the survivor is
+#   unreachable
+# effect: Their [stale map replaces the survivor's](journal/bugs/paused-control-reissues-map.md) on other nodes, and
+#   they confirm writes that are then lost.
+# avoid: Stop their processes before you force the shard.
 """Paused voters must not serve, or replace the cluster map, once they reach a node whose map follows a forced recovery.
 
 The control group and the shard were forced in an earlier incident, and are healthy again. Two of their voters are then

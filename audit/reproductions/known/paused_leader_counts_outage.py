@@ -1,3 +1,4 @@
+# test: pass
 """Time without a leader must not count toward a timer.
 
 One node is down, and the leader is paused for longer than an escrow's timeout, so the shard has no leader. A client

@@ -1,3 +1,4 @@
+# test: race
 """A timer of 10 ms or more must follow a result that was sent before it was due, through outages of under 3 s.
 
 The payer's shard is isolated when the timer is due, so the relay answers the poll before the result reaches it.

@@ -1,3 +1,4 @@
+# test: manual --backlog --duration-s 20
 """A contract's proof runs before a join of its result with a call that the escrow sends to itself.
 
 This is `random_final_outcomes.py`, and also records when that call runs. With `--backlog`, 2,000 messages precede it.

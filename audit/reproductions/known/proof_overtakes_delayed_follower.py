@@ -1,3 +1,7 @@
+# test: pass
+# test: race --isolated
+# test: pass --isolated --long
+# test: race --isolated --client
 """An escrow must see a contract's result before its proof, also through a follower in a fourth shard.
 
 A relay answers the escrow's call with a hub's promise while the link between the relay's and the hub's shards is down.

@@ -1,3 +1,4 @@
+# test: pass
 """An escrow that watched a result before the contract decided it must see the result before the contract's proof.
 
 The promise is a hub's, in a third shard. The link between the leaders of the escrow's and the hub's shards fails

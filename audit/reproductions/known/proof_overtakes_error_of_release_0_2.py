@@ -1,3 +1,4 @@
+# test: pass requires=release-0.2
 """A proof must follow an error whose back-off began under release 0.2.
 
 An escrow multiplies its retries to a contract, so the delays of its errors add up. The nodes are upgraded, and the

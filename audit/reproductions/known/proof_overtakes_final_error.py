@@ -1,3 +1,7 @@
+# test: pass
+# test: pass --multiplying
+# test: pass --relayed
+# test: pass --multiplying --relayed
 """A proof must follow the error with which the terminated component answered a call.
 
 An escrow repeats `cancel_trade` while the contract answers `busy`. After 10 retries the contract answers

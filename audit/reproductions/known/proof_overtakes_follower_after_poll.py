@@ -1,3 +1,12 @@
+# test: race
+# test: race --fan-out
+# test: fail --unrelated
+# known issue: Lost data and wrong answers
+# trigger: A relay begins to follow a contract's result after the contract has exited and its proof's
+#   [barrier](docs/scheduling.md) has reached the relay's shard
+# effect: The contract's proof can [overtake the relay's answer](journal/bugs/follower-after-poll.md), without a fault.
+#   Some such cut-off is inherent.
+# avoid: Send the final outcome as a message, not as a result.
 """An escrow must see a contract's result before its proof, also if a relay follows it while the proof is pending.
 
 There is no fault. The contract resolves a promise with 80,000 watchers and exits, so its proof waits for that fan-out.

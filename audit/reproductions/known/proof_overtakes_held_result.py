@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --message
 """An agent's proof must follow the agent's result, also if that result contains another component's proof.
 
 The escrow watches an unrelated promise whose shard it cannot reach. Each agent answers the escrow with a contract's

@@ -1,3 +1,4 @@
+# test: manual
 """A proof must follow a join that has its contract's result, also if that result arrives just after a leader change.
 
 While the hub's shard is cut off, an escrow joins a contract's result and is sent the contract's proof. An unrelated

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --pipelined
 """An escrow joins a contract's result with a price that takes 2 s. The contract relays a bank's answer, and then exits.
 
 The join must run before the contract's proof. The escrow calls the contract through a hub's tail call, or with

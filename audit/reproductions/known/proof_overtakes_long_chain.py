@@ -1,3 +1,4 @@
+# test: pass
 """An escrow must see a contract's result before its proof, also through 20 followers that alternate between two shards.
 
 The first follower cannot reach the shard of the hub's promise for 6 s. The control has 4 followers.

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --fan-out
 """An escrow must see a contract's result before its proof, also if a relay follows the result after it has settled.
 
 There is no fault. The relay answers a pending call with the settled promise, and then tells the contract to exit.

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --partition
 """A contract answers a call and exits in one delivery. An escrow must see the result before the proof.
 
 The trigger is `--watchers=N` earlier subscribers of the result (default 20,000). With `--partition` there are none:

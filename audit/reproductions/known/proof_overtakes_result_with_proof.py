@@ -1,3 +1,4 @@
+# test: pass
 """A contract's proof must follow its result, also if that result contains the proof of a third component.
 
 A contract has reported a seller's termination and exited. In one delivery the escrow watches that report, which is a

@@ -1,3 +1,4 @@
+# test: pass
 """Unrelated components pipeline messages for 30 s. A contract's proof must not wait for them.
 
 The trigger is one dead letter that is charged to the contract. The control has the same load.

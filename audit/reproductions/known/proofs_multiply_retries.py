@@ -1,3 +1,4 @@
+# test: pass
 """A component whose retries multiply must be slowed to one rejection a second, also while it receives proofs.
 
 A hub answers each error with two calls. It also monitors `CONTRACT_COUNT` unrelated contracts, which exit one by one.

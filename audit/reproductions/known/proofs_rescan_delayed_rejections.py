@@ -1,3 +1,4 @@
+# test: pass
 """Proofs that reach a component with many delayed rejections must not stall the other components of its shard.
 
 A hub's handler makes `CLAIM_COUNT` calls after repeated refusals, so their errors back off. A notifier then sends the hub

@@ -1,3 +1,4 @@
+# test: pass
 """A call in a forked child must work or fail at once, and must not disturb the parent. The control does not fork."""
 
 import json

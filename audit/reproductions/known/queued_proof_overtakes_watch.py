@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --running
 """A proof must follow the result of a watch that the escrow made before the proof was delivered.
 
 A contract sends the escrow the promise of its outcome, resolves it and exits, while the escrow is suspended. The escrow

@@ -1,3 +1,4 @@
+# test: pass
 """Numbered calls commit while their results exceed twice `client_quota_mib`. A fetch of each must get its outcome."""
 
 import time

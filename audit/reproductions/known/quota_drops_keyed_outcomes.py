@@ -1,3 +1,4 @@
+# test: pass
 """Keyed calls commit while their results exceed twice `client_quota_mib`. A repeat of each must get its outcome."""
 
 import time

@@ -1,3 +1,4 @@
+# test: pass
 """Accepted calls commit while their results exceed twice `client_quota_mib`. Each must keep its outcome."""
 
 import contextlib

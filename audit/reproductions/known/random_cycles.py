@@ -1,3 +1,4 @@
+# test: manual
 """Runs random promise graphs and credit cycles across three shards, under node faults and upgrades.
 
 A promise must be rejected if and only if it reaches a cycle, and notify once. Every token must arrive once and in order.

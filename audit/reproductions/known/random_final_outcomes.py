@@ -1,3 +1,4 @@
+# test: manual
 """Contracts refuse, are upgraded, pay, answer and exit, while nodes fail and escrows are upgraded and suspended.
 
 Each acknowledged trade must have exactly the planned events, in order, with the proof after the payments and the answer.

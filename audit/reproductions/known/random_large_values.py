@@ -1,3 +1,4 @@
+# test: manual
 """Large, often equal values take every route between components, while nodes fail and components are upgraded.
 
 Each acknowledged trade must log exactly its planned events, with intact values, ordered messages and no early timer.

@@ -1,3 +1,4 @@
+# test: manual
 """Hands objects between three shards under upgrades, tree terminations, redeliveries and node faults.
 
 The components check names, objects, collections, rejections and timers. This script checks exactly-once delivery,

@@ -1,3 +1,4 @@
+# test: manual
 """Random chains of followers, retried calls, fan-outs and backlogs, while nodes are killed and paused.
 
 Each escrow must see every numbered message in order, and the payment and the result before the contract's proof.

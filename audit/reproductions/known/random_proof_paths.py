@@ -1,3 +1,4 @@
+# test: manual
 """Proofs reach escrows through monitors, results, joins and messages, during partitions, kills, pauses and upgrades.
 
 Each escrow must see every event once, each proof after its component's messages and result, and polled timers in order.

@@ -1,3 +1,4 @@
+# test: pass requires=release-0.1
 """0.1 code that retries on `get_upgrade()` is rebuilt unchanged. One upgrade must not cause endless retries.
 
 The control keeps the waiter's 0.1 module.

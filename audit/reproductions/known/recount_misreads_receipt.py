@@ -1,3 +1,4 @@
+# test: pass
 """`recount` must find no mismatch in a backup of a healthy cluster, whose clients send to an unresolved promise.
 
 There is no fault. The promise is in another shard than the session. In the control it is in the same shard.

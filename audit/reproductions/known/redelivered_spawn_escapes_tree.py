@@ -1,3 +1,4 @@
+# test: pass
 """`terminate --tree` must end every component that the tree spawned, also through a redelivered dead letter.
 
 A worker sends a spawn to a promise of the `Spawner` and is terminated, so the spawn becomes its dead letter. Its

@@ -1,3 +1,4 @@
+# test: pass requires=release-0.2
 """A failed handler that release 0.2 redelivered to a suspended component must be a dead letter after its termination.
 
 The binary is upgraded between the redelivery and the termination. In the control the redelivery follows the upgrade.

@@ -1,3 +1,4 @@
+# test: pass
 """A proof that arrives as a call's result must follow a join that holds the contract's result. No fault is needed.
 
 After 14 rejections, the escrow joins the contract's payment with another rejection, so the join backs off. The

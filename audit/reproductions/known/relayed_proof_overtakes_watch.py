@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --message
 """A proof that reaches an escrow as a call's result must follow the result that the escrow already watches.
 
 The escrow watches a hub's promise while the link to the hub's shard is down. The contract resolves it and exits.

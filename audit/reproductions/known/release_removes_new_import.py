@@ -1,3 +1,4 @@
+# test: pass
 """A gRPC client imports a name while its earlier `release` is unanswered. The imported name must be usable.
 
 The release is in a node that pauses. The control waits for its answer before the import, as docs/grpc.md requires.

@@ -1,3 +1,4 @@
+# test: pass
 """Node 2 restarts as a sole voter during a growth, while node 4 has failed. Removing node 4 must end its wait.
 
 The control restarts node 2 after the removal.

@@ -1,3 +1,6 @@
+# test: pass
+# test: pass --grant
+# test: pass --restore
 """The same HTTP request with the same idempotency key must not run twice.
 
 By default the name is deployed again in between. With `--restore`, the cluster is restored, and the application's

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --components
 """`replace-shards` for two shards is interrupted. Repeating it must finish or be refused, and not time out.
 
 The survivor of the first shard pauses while the command loads the second. The control does not pause it.

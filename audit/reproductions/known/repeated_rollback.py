@@ -1,3 +1,5 @@
+# test: race
+# test: race --upgrade
 """`rollback` (or with `--upgrade`, `upgrade`) times out, and the operator repeats it. It must take effect once.
 
 The followers are paused for the command's timeout, after a delay that is adjusted until the request is in flight.

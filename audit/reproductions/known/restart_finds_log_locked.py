@@ -1,3 +1,4 @@
+# test: pass
 """`cluster up` follows the SIGKILL of a node that has many client connections. It must restart the node.
 
 The control waits until the process has released its files.

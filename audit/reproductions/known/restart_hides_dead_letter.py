@@ -1,3 +1,4 @@
+# test: pass
 """The metric behind `VatworkDeadLetters` must show a letter whose leader died before any scrape.
 
 The control does not restart the node.

@@ -1,3 +1,6 @@
+# test: pass
+# test: pass --placed
+# test: pass --before-contact
 """A restart must not make a fenced history serve again, and fence the one that has confirmed writes since.
 
 One survivor is forced, once. It had been replaced while it was down, so the returning voters are fenced. Every node is

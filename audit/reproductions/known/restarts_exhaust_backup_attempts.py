@@ -1,3 +1,10 @@
+# test: pass
+# test: fail --prompt
+# known issue: Hangs and crashes
+# trigger: Nodes keep restarting faster than a backup is read
+# effect: It [finishes only after the restarts end](journal/design/backup.md#changes-of-leader), and fails if they last
+#   over an hour.
+# avoid: Raise `--rate`.
 """A backup must finish while the nodes restart one at a time, since every shard stays available.
 
 A low `--rate` makes it slower than one rolling restart. The control restarts no node.

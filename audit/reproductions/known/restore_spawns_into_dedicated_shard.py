@@ -1,3 +1,4 @@
+# test: pass
 """A dedicated shard gets only explicitly placed components, also in a restore.
 
 The backup is taken while a component spawns others in any shard. Two nodes of the target pause for a few seconds near

@@ -1,3 +1,4 @@
+# test: pass
 """One of five nodes is destroyed while a restore adds shards. Running the restore again must finish it."""
 
 from support import COUNTER_V1, IS_CONTROL, Cluster, run_reproduction

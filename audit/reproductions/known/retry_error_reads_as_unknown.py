@@ -1,3 +1,4 @@
+# test: pass
 """The error that a method returns to a retried call must be definite, whatever its text.
 
 The text is "cancelled", and with --control "refused".

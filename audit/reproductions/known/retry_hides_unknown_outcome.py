@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --trap
 """A call with `retry_on_upgrade` whose first attempt committed must not be reported as having had no effect.
 
 A bank's transient session commits a payment and defers its answer. The bank is upgraded, so the retry gets

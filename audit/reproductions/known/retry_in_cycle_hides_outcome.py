@@ -1,3 +1,4 @@
+# test: pass
 """A retried call whose first attempt committed must not read as a definite failure if the retry ends in a wait cycle.
 
 With --control the retry returns an error, which answers for every attempt.

@@ -1,3 +1,4 @@
+# test: pass requires=release-0.1
 """A rollback between two modules of the 0.1 SDK changes an awaited type. It must be refused, or keep the value.
 
 The control does not roll back.

@@ -1,3 +1,4 @@
+# test: pass
 """Ordinary writes of a rolled-back version must give the results that the later version gives.
 
 `--case=replace`, `--case=move` or `--case=trap` judges one of them. The control does not roll back.

@@ -1,3 +1,10 @@
+# test: pass requires=release-0.2
+# test: fail requires=release-0.2 --replace
+# known issue: Lost data and wrong answers
+# trigger: A struct without `UnknownFields` was rolled back under release 0.2
+# effect: Until the next version that declares its added field, a fresh value gets that field from the value it
+#   replaces, and a copy loses it.
+# avoid: Upgrade to the old source with an `UnknownFields` member.
 """A plain struct is rolled back under release 0.2, and then the nodes get the current binary.
 
 A migration must keep its added field, and a possible move must trap and change nothing.

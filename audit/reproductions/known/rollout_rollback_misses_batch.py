@@ -1,3 +1,4 @@
+# test: pass
 """After `rollout rollback` has exited with 0, no component may run the rollout's module.
 
 The trigger is that `rollout start` is still running.

@@ -1,3 +1,4 @@
+# test: pass
 """In a partition, the Python client must keep changing nodes until it finds one that reaches its session's shard.
 
 Of seven nodes, the shard's three replicas are partitioned from the other four. Every client can reach every node.

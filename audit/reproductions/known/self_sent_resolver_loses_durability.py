@@ -1,3 +1,4 @@
+# test: pass
 """An upgrade must not reject a promise whose resolver is durable.
 
 The component passes the resolver to itself in a message. With --control it stores the resolver directly.

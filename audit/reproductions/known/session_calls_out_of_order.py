@@ -1,3 +1,4 @@
+# test: pass
 """A Python session's pipelined calls to one component must run in order and without gaps.
 
 Four default sessions overload the component. The control sets `sheds_load=False`.

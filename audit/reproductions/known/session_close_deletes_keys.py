@@ -1,3 +1,4 @@
+# test: pass
 """A timeout leaves a keyed session's `with` block. The repeated keyed call must not run again.
 
 The control does not close the session.

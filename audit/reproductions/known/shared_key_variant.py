@@ -1,3 +1,4 @@
+# test: pass requires=release-0.1
 """An upgrade from a module of the 0.1 SDK renames a key's variant. It must be refused, or keep the entry.
 
 Another map's key has a variant of the old name. The control omits that variant.

@@ -1,3 +1,4 @@
+# test: pass
 """An abandoned session must expire, although its leader is briefly paused once in each idle timeout.
 
 The leader stays the same, and runs for five times the timeout. With --control it is not paused.

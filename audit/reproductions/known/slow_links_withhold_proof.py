@@ -1,3 +1,4 @@
+# test: pass
 """A contract's proof must arrive while every shard is available, also over slow links.
 
 Unrelated components keep watching promises of other shards, and each link has a delay. The control has no such traffic.

@@ -1,3 +1,4 @@
+# test: race
 """An interrupted restore can be run again, even after a spawn in a shard that was added meanwhile.
 
 The cluster may refuse the shard or the spawn, which names a restored module by its hash. The control leaves out the spawn.

@@ -1,3 +1,6 @@
+# test: pass
+# test: pass --reverse
+# test: pass --reverse --paused
 """A forced survivor that was stopped before another was forced must not delete that one's replica when it restarts.
 
 The second survivor's log is shorter than the first's. No link is ever blocked, and the control group keeps its majority.

@@ -1,3 +1,4 @@
+# test: pass
 """A stopped survivor's cluster map must not supersede the later survivor, which has confirmed writes since.
 
 Two of three nodes are down. Both shards are forced on node 1, and again after it has restarted. Node 1 is then stopped,

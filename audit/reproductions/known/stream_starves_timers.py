@@ -1,3 +1,4 @@
+# test: pass
 """Later messages cannot starve due timers.
 
 A component has 2,000 timers with one deadline, while four components of another shard send it one-way messages as fast

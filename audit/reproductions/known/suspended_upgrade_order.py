@@ -1,3 +1,4 @@
+# test: manual
 """A trap suspends a component. Its events must run once and in order after a corrective upgrade.
 
 Meanwhile timers become due, a monitored peer exits, upgrades fail, and the shard's leader is killed.

@@ -1,3 +1,10 @@
+# test: fail
+# known issue: Lost data and wrong answers
+# trigger: An upgrade changes an error type that a method passes on, as by a tail call, or one of a module of the 0.1
+#   SDK
+# effect: Accepted, even if the method returns `Result<Reply<T>, E>`. Callers [misread the
+#   error](journal/bugs/tail-call-errors.md), or cannot decode it.
+# avoid: Keep such types unchanged. For a callee with another error type, add a method with a new name.
 """An upgrade changes the error type that a method passes on by a tail call. It must be refused, or stay decodable.
 
 The control upgrades to the unchanged source.

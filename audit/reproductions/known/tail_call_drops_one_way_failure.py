@@ -1,3 +1,6 @@
+# test: pass
+# test: pass --promise
+# test: pass --handler
 """A one-way message that fails must leave a dead letter, also if its method passes the result on.
 
 A payer sends a one-way payment to a router, whose method makes a tail call to a ledger that refuses it. `--promise`

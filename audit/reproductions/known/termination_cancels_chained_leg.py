@@ -1,3 +1,4 @@
+# test: pass
 """A contract sends a leg to a chain of promises that other shards resolved 2 s earlier, and exits. The leg must arrive.
 
 There is no fault. The chain has 8 promises, and 1 in the control.

@@ -1,3 +1,4 @@
+# test: pass
 """A contract sends a leg to the result of its own call. The leg must arrive if the seller answers before the exit.
 
 The seller answers while its link to the contract's shard fails for 1 s. The contract then exits. The control has no fault.

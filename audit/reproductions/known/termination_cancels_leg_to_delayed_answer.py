@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --followers
 """A contract's leg to a promise must arrive if the seller has resolved that promise before the contract exits.
 
 There is no fault. The promise has 40,000 earlier watchers, or with `--followers` the answer passes 12 followers.

@@ -1,3 +1,9 @@
+# test: fail
+# known issue: Lost data and wrong answers
+# trigger: A contract sends one leg to an unresolved promise, and exits later
+# effect: One leg commits, and the other becomes a dead letter. Once the proof is known, this is
+#   [inherent](journal/bugs/leg-to-unresolved-promise.md).
+# avoid: Exit only after both legs are answered.
 """One delivery sends a leg to a reference and a leg to a promise; a later one exits. Both or neither must arrive.
 
 The control resolves the promise before the exit.

@@ -1,3 +1,4 @@
+# test: pass
 """A contract sends a leg to a promise that another shard resolved 2 s earlier, and then exits. Both legs must arrive.
 
 There is no fault. In the control the promise is in the contract's shard.

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --held
 """A failed handler that is queued when its component terminates must become a dead letter, with its context.
 
 It is queued because an operator has redelivered it to the suspended component or, with --held, because of

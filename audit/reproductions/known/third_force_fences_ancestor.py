@@ -1,3 +1,4 @@
+# test: pass
 """Voters that return after their group was forced twice more must be rebuilt, because their history has not diverged.
 
 Every forced recovery names node 1. Nodes 2 and 3 confirm nothing without it.

@@ -1,3 +1,4 @@
+# test: race
 """A timeout must follow a saved join that holds a result, also if the leader changes during the join's back-off.
 
 The payer and the escrow share a shard, so the result is saved with the payment. The control kills no node.

@@ -1,3 +1,5 @@
+# test: race
+# test: race --second-outage
 """A timer of 10 ms or more must follow a payment that was sent before it was due, through an outage of under 3 s.
 
 By default the payment is a result that a relay in a third shard follows, and the link from the payer to the relay

@@ -1,3 +1,4 @@
+# test: pass
 """A timer must follow a result that had been resolved in its shard before the timer was even set.
 
 A hub calls a contract with `retry_on_upgrade` and shares the promise with an escrow. The contract answers with its

@@ -1,3 +1,4 @@
+# test: pass
 """A repeat of a keyed `vatwork call` that has run must not read as having had no effect while a shard is unavailable.
 
 Two of three nodes are paused during the repeat, which therefore times out. The control pauses no node.

@@ -1,3 +1,4 @@
+# test: pass
 """While one shard has no quorum, a Python client must keep serving its session in a healthy shard.
 
 Two of five nodes are paused, as by a loss of their hosts. They are a majority of one shard only. The client has a

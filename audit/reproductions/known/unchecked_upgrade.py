@@ -1,3 +1,9 @@
+# test: pass requires=release-0.1
+# test: fail --swap
+# known issue: Lost data and wrong answers
+# trigger: Two tuple fields of one type are swapped
+# effect: Accepted, and misread. This is inherent: both versions declare the same type.
+# avoid: Use named fields.
 """An upgrade from a module of the 0.1 SDK changes a type. It must be refused, or keep every value.
 
 With `--swap`: two modules of the current SDK exchange two positional fields of one type.

@@ -1,3 +1,8 @@
+# test: fail
+# known issue: Lost data and wrong answers
+# trigger: Raw gRPC without a process ID, or a client of release 0.1
+# effect: A dead process's call runs after its successor's.
+# avoid: Send a process ID.
 """A client without a process ID reopens its session while its predecessor's commands are in a paused node.
 
 Nothing that the predecessor sent may be admitted afterwards. The control sends process IDs.

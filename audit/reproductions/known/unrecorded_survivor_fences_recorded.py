@@ -1,3 +1,10 @@
+# test: fail
+# known issue: Lost data and wrong answers
+# trigger: A survivor is forced while it is cut off, and is then paused. Another is forced, and the map records it. The
+#   first resumes
+# effect: The first [can fence the second](journal/bugs/unrecorded-survivor-fences-recorded.md), and serves without its
+#   confirmed writes.
+# avoid: Stop the first survivor before you force another.
 """A survivor whose forced recovery the map never recorded must not fence the one that it has recorded.
 
 The first survivor is cut off while it is forced, and is then paused. It confirms no write. The control group keeps its

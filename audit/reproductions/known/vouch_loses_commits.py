@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --wiped
 """`cluster vouch`, with or without `--accept-data-loss`, must not lose an acknowledged write where a marker shows the risk.
 
 Node 3 lags, node 1 fails, and node 2 restarts on an older disk; the operator vouches for each waiting node.

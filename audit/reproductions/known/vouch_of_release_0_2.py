@@ -1,3 +1,4 @@
+# test: pass requires=release-0.2
 """Older clients work with newer nodes: `cluster vouch` of release 0.2 gets an answer, or has no effect.
 
 Two nodes of three restart, so their shards wait for the third. The control uses the current command.

@@ -1,3 +1,4 @@
+# test: pass
 """A key must not make valid arguments invalid, nor equal arguments a conflict."""
 
 from collections import Counter

@@ -1,3 +1,4 @@
+# test: pass
 """In the shipped settlement example, shares move if and only if cash does.
 
 The buyer's escrow is close to its storage quota, so `lock_leg` still fits. The control leaves the escrow empty.

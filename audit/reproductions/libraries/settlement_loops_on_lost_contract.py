@@ -1,3 +1,4 @@
+# test: pass
 """An escrow of the shipped settlement example must become idle after `replace-shards` has lost its contract.
 
 Its monitor of the contract is rejected, and each new monitor is too. The control loses no shard.

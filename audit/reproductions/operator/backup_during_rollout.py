@@ -1,3 +1,4 @@
+# test: pass
 """A backup of a healthy cluster must succeed while a rollout upgrades its components one at a time.
 
 The control takes the backup before the rollout.

@@ -1,3 +1,4 @@
+# test: pass
 """A backup never holds an effect without its cause, even if a client carried the cause between sessions.
 
 One node pauses as the backup starts, so the command waits for a failover. Meanwhile a client deploys `source` in a

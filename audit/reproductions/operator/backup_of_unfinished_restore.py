@@ -1,3 +1,4 @@
+# test: pass
 """`backup` must fail while the shards are unavailable because a restore is unfinished.
 
 The restore is interrupted, and a scheduled backup of the target runs before the restore is repeated. That archive is

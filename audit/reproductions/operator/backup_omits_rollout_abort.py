@@ -1,3 +1,4 @@
+# test: race
 """A backup never holds an effect without its cause, and `rollout abort` is permanent.
 
 A shard's leader pauses as the backup starts. Meanwhile an operator aborts a soaking rollout, and then records that in

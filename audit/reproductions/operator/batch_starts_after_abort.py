@@ -1,3 +1,4 @@
+# test: race
 """After `rollout abort` has returned, only a batch that was in flight may complete.
 
 A shard without any target becomes unavailable, so the command waits in a trap check, with every requested upgrade

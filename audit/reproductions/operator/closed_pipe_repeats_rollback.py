@@ -1,3 +1,10 @@
+# test: pass
+# test: fail --large
+# known issue: Lost data and wrong answers
+# trigger: The report of `rollback` exceeds a pipe's capacity, and the reader exits after the line with the result
+# effect: The run fails with a warning. The next `rollback` [counts as its
+#   repetition](journal/bugs/closed-pipe-repeats-rollback.md), changes nothing and exits with 0.
+# avoid: Read the whole output, or pass `--expected-incarnation`.
 """A second `rollback` undoes a first one that printed its result.
 
 Each `rollback` is piped into `head -n 1`, which prints the line with the result and may exit before the next line is

@@ -1,3 +1,5 @@
+# test: pass requires=release-0.2
+# test: pass requires=release-0.2 --failure
 """Reading a backup of release 0.2, which has mode 0600, must not make its rows readable by other users.
 
 The script watches `TMPDIR` while `recount` runs with the umask 022. The control uses a backup of the current release.

@@ -1,3 +1,4 @@
+# test: pass
 """A failed notification stays a dead letter after its component terminates.
 
 Its context must stay readable, and a redelivery that fails must keep it. The control does not terminate the component.

@@ -1,3 +1,4 @@
+# test: pass requires=release-0.2
 """A failed notification that release 0.2 stored keeps its context when its component terminates after a binary upgrade.
 
 The control starts from the current binary.

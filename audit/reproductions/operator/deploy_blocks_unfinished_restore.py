@@ -1,3 +1,4 @@
+# test: pass
 """An interrupted restore can be run again, even after a `deploy --dedicated`, which the cluster may refuse.
 
 The control leaves out the deployment.

@@ -1,3 +1,4 @@
+# test: race
 """A `deploy` that times out, and is repeated until it succeeds, takes effect once.
 
 The first run times out while the nodes are paused, and its spawn commits afterwards. The contract sends one

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --client-file
 """After a write fails in `cluster init --add`, its repetition and `cluster certificates renew` must succeed.
 
 A limit on the file size fails the write, as a full disk does. The control has no limit, and adds two nodes.

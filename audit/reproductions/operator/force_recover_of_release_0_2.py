@@ -1,3 +1,4 @@
+# test: pass requires=release-0.2
 """The current command can force a shard whose survivor still runs release 0.2. The control uses that release's command."""
 
 import os

@@ -1,3 +1,4 @@
+# test: race
 """Repeating a `deploy` that was interrupted must leave one component, which has the name.
 
 The command gets SIGINT (Ctrl-C) while the nodes compile its new module. The control lets it finish.

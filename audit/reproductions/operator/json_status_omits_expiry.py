@@ -1,3 +1,4 @@
+# test: pass
 """`cluster status` warns of a certificate that expires within 30 days, also with `--json`.
 
 The certificate is valid for 3 days, or for 300 in the control.

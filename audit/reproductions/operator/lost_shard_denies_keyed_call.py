@@ -1,3 +1,4 @@
+# test: pass
 """The repeat of a keyed call that ran must not get a definite failure while its shard waits for `replace-shards`.
 
 The call runs in a shard that then loses its majority. After `force-recover` it is repeated over HTTP at each node.

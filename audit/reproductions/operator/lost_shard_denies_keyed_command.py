@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --fetch
 """A keyed call that ran must not read as having no effect while its shard waits for `replace-shards`.
 
 The call runs in a shard that then loses its majority. After `force-recover`, `vatwork call --idempotency-key` repeats it.

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --unchecked
 """After `resume --force`, a rollout must halt at the next trap, also if the canary that trapped first is lost.
 
 That canary traps 20 times, and its shard is then replaced. The other canary traps 3 times. The control loses no shard.

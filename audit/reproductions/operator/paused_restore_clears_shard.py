@@ -1,3 +1,4 @@
+# test: race
 """A `restore` that resumes after another run has finished must not clear a shard that was added since.
 
 The first run is paused as soon as it has begun. The control kills it instead of resuming it.

@@ -1,3 +1,4 @@
+# test: pass
 """`list --problems` must show whose dead letter raised the alert `VatworkDeadLetters`.
 
 The message goes to a terminated component. In the control it goes to a live one that fails.

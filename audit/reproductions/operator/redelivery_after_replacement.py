@@ -1,3 +1,4 @@
+# test: pass
 """Redelivering a dead letter that `replace-shards` made must deliver it, or keep its sender and target.
 
 A saved one-way message is queued in a shard that is then lost and replaced. The control does not redeliver it.

@@ -1,3 +1,4 @@
+# test: pass
 """`dead-letters --redeliver-all` must deliver the dead letters oldest first.
 
 A sender sends 5 one-way messages and terminates while the receiver has a defect, so the messages and then the

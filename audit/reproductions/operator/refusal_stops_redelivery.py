@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --repeat
 """`--redeliver-all` must deliver every dead letter that is not refused.
 
 A terminated component has one letter of which it was the recipient, which is refused, and then 3,000 letters for a

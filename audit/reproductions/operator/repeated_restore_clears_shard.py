@@ -1,3 +1,6 @@
+# test: pass
+# test: pass --spawn
+# test: race --concurrent
 """Repeating an interrupted restore must complete it, and lose nothing that the cluster has confirmed.
 
 One node is down during the restore's final steps, so the other shards serve although the restore is unfinished. The

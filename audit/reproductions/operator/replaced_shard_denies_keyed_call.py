@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --fetch
 """After `replace-shards`, a keyed call that ran on a lost component must not read as having had no effect.
 
 The call completes long before the loss, so the replacement keeps its key. `vatwork call --idempotency-key` then repeats

@@ -1,3 +1,6 @@
+# test: pass
+# test: pass --cli
+# test: pass --http
 """A keyed call to a component of an intact shard must not run again after `replace-shards` of its session's shard.
 
 The call completes long before the loss, so the forced survivor's replica has its key. The application then repeats

@@ -1,3 +1,4 @@
+# test: pass
 """A keyed HTTP call that ran must neither read as having had no effect nor run again after `replace-shards`.
 
 The call is sessionless, and completes long before the loss, so the stale replica has its key. It is repeated before and

@@ -1,3 +1,4 @@
+# test: pass
 """A dead letter of `replace-shards` whose recipient still runs must be redeliverable, as docs/cli.md says.
 
 A one-way message to an intact component waits in the outbox of a shard that is then lost and replaced.

@@ -1,3 +1,4 @@
+# test: pass
 """After a restore, `rollout rollback` must cancel its key in every unrecorded target that has queued events.
 
 A backup's shards can be ahead of its record of a rollout's progress, so such an event can be an upgrade. A message to a

@@ -1,3 +1,4 @@
+# test: race requires=release-0.2
 """`rollout rollback` includes the upgrades that a killed command never recorded, also after a binary upgrade.
 
 A rollout of release 0.2 has saved its first batch of upgrades, which wait for the compiler, when its command and the

@@ -1,3 +1,4 @@
+# test: race
 """After `resume --force`, a rollout must halt at the next trap (`--max-traps 0`).
 
 The canary traps 20 times, which halts the rollout, and `resume --force` accepts those traps. The operator then rolls

@@ -1,3 +1,4 @@
+# test: race
 """A rollout must count the traps of every component that it upgraded, even if that incarnation has ended.
 
 The command is killed before it records its canary. The canary traps 20 times, and the operator terminates it. `resume`

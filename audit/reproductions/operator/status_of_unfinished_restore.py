@@ -1,3 +1,4 @@
+# test: pass
 """`cluster status` must not call a shard healthy while an interrupted restore keeps it from serving.
 
 The control lets the restore finish.

@@ -1,3 +1,7 @@
+# test: manual requires=release-0.2 crash-loop load restore-interrupted
+# test: manual requires=release-0.2 node-by-node downgrade
+# test: manual requires=release-0.2 restore-failover load
+# test: manual requires=release-0.2 stop-all downgrade
 """Carries every kind of in-flight state from release 0.2 through a sequence of operator procedures, under load.
 
 The state: queued and pipelined messages, pending promises, timers, monitors, dead letters, spawns, a hub's rejections,

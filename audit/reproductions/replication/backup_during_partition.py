@@ -1,3 +1,4 @@
+# test: pass
 """A backup succeeds if every shard and the control group are available, and the command reaches them.
 
 Six nodes form two replica sets. Every link between the sets is cut, so both keep their shards, and the control group

@@ -1,3 +1,4 @@
+# test: pass requires=root
 """Many components that write at full speed must not make their node run out of disk space.
 
 It needs root. The control has one component. The disk is scaled down, to limit the writes.

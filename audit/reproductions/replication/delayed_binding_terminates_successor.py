@@ -1,3 +1,4 @@
+# test: race
 """A delayed copy of a finished `deploy` does not take the name from the next deployment.
 
 The connection that carries the first deployment's `BindName` is held, so the command resends elsewhere and succeeds.

@@ -1,3 +1,4 @@
+# test: manual deploy
 """A delayed copy of a command's request does not undo a later command.
 
 Arguments: the cases to run. For each chunk that the first command sends, one run holds that connection, so that the

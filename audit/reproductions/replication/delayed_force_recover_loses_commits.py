@@ -1,3 +1,4 @@
+# test: pass
 """A delayed copy of a successful `force-recover` does not force the shard again.
 
 Two replicas are permanently lost. The node that accepts the command's request pauses, so the command resends it through

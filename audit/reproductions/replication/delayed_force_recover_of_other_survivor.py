@@ -1,3 +1,12 @@
+# test: pass
+# test: pass --both --either-history
+# test: fail --both
+# known issue: Lost data and wrong answers
+# trigger: `force-recover` forces two survivors of one shard, and both run, cut off from each other and without a common
+#   control group
+# effect: Each confirms writes that the other lacks. On contact [one is
+#   fenced](journal/bugs/stopped-survivor-returns.md): it keeps its writes on disk, but they are not served.
+# avoid: Stop the first survivor before you force another, even if its command failed.
 """The delayed request of a failed `force-recover` does not undo a later recovery from another survivor.
 
 Three voters of five are permanently lost. A partition isolates the first survivor just before its request arrives, so

@@ -1,3 +1,4 @@
+# test: manual
 """A delayed copy of a finished `call --session` does not undo a later `session close`.
 
 For each chunk that the call sends, one run holds that connection, so that the command resends elsewhere. The held bytes

@@ -1,3 +1,4 @@
+# test: pass
 """A `token revoke` that the cluster refused does not take effect later.
 
 The command's first connection is held, so it resends elsewhere, is refused and exits with 1. The operator removes the

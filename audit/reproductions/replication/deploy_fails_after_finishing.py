@@ -1,3 +1,4 @@
+# test: race
 """A `deploy` that is repeated until it exits with 0 creates one component.
 
 The node pauses during the first run's last request, which it executes after the command's timeout. The component then

@@ -1,3 +1,5 @@
+# test: race
+# test: race --last-request
 """After a successful `deploy` and `terminate`, a `deploy` that exits with 0 has created a component.
 
 The node is killed before it gets the request that follows the first run's output, or with `--last-request` the one after

@@ -1,3 +1,11 @@
+# test: race
+# test: fail --other-machine
+# known issue: Hangs and crashes
+# trigger: `deploy` times out just after printing its result, its component terminates, and the repetition runs on
+#   another machine or without a writable home directory
+# effect: It is [refused as ambiguous](journal/bugs/deploy-repeats-successful-run.md). This is inherent: only the first
+#   machine knows that the run failed.
+# avoid: Repeat it on the same machine, or stop at that refusal: the deployment took effect.
 """The repetition of a failed `deploy` exits with 0, even if the component that it created has terminated since.
 
 The node pauses after the first run's output, until the command has timed out. The control does not terminate the component.

@@ -1,3 +1,4 @@
+# test: pass
 """After `terminate`, a `deploy` that exits with 0 has created a component.
 
 The first run binds the name but cannot print its result. Its repetition names the component.

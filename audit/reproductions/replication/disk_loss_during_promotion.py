@@ -1,3 +1,4 @@
+# test: pass
 """In a group of two voters, the intact one has a wiped one created again, without an operator.
 
 A third node joins a cluster of two. Node 2 freezes just before the new learner catches up, and then loses its disk.

@@ -1,3 +1,4 @@
+# test: pass
 """`force-recover` does not report a shard as unchanged after it has forced that shard.
 
 Two replicas are lost, and the survivor's packets to the control group's leader are dropped. The control drops none.

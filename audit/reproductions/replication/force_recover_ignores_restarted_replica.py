@@ -1,3 +1,4 @@
+# test: pass
 """`force-recover` refuses a survivor if a reachable replica has a newer log.
 
 Node 3 misses an acknowledged write. All nodes then lose power, and node 1 never returns. The operator names node 3 as the

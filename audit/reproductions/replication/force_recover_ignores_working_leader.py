@@ -1,3 +1,4 @@
+# test: pass
 """`force-recover` refuses a shard that has a working leader, and overlooks no reachable replica.
 
 A follower of an idle shard is cut off from the other two replicas, and the command reaches all. The control commits one

@@ -1,3 +1,4 @@
+# test: pass
 """`force-recover` of the control group loses only the control group's own commits.
 
 A cluster grows from one node to five. One control replica is down for a few seconds, in which a shard is added, and the

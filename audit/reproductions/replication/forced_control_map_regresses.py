@@ -1,3 +1,4 @@
+# test: pass
 """After `force-recover` of the control group, its map supersedes those that the nodes have cached.
 
 A cluster grows from one node to five. One control replica is down while a shard is added and tokens change, and the other

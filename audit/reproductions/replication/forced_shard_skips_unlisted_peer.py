@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --add-shard
 """A forced shard stays unavailable if it lacks a commit that another shard has seen, and loses no later message.
 
 The survivor is down while a shard is added and receives messages from shard 1. The cluster then loses power, and the other

@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --one-spare
 """A dead node's replicas move to a spare node that the leader can reach.
 
 A follower is killed while the link between its leader and one of three spare nodes is down. The control cuts the link

@@ -1,3 +1,4 @@
+# test: pass
 """A node restarted at another address announces it, and a restarted cluster needs no operator.
 
 Two nodes of three restart with intact disks and new addresses. The third keeps running, and both can reach it.

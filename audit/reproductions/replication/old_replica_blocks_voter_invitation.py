@@ -1,3 +1,4 @@
+# test: pass
 """In a group of two voters, one older disk needs no operator.
 
 Node 2 is replaced once, so its replicas get new IDs. The cluster then shrinks to nodes 2 and 4, and node 2 restarts on a

@@ -1,3 +1,4 @@
+# test: pass
 """If `token revoke` prints "Revoked" for its own token, that token is revoked.
 
 Node 3 is cut off before the token is created. For each chunk that the command sends, one run loses its connections to

@@ -1,3 +1,4 @@
+# test: pass requires=root
 """A sole replica loses power, and damage erases its log from its last call on. It must not serve without that call.
 
 It needs root. The power loss discards every write that the node has not synced. The control erases nothing.

@@ -1,3 +1,4 @@
+# test: manual process 1 60
 """Backups and restores under one kind of fault, checked against the clients' history.
 
 Arguments: FAULT SEED DURATION_S. FAULT is `partition`, `process`, `loss` of peer packets, or `disk`, which needs root.

@@ -1,3 +1,4 @@
+# test: manual requires=root
 """Load with power losses that discard unsynced writes, I/O errors and full disks.
 
 It needs root. Settings: SEED, DURATION_S, NODE_COUNT. With one node, no replica hides a missing sync.

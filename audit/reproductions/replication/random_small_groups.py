@@ -1,3 +1,4 @@
+# test: manual 1 60
 """Groups of two and three voters lose no commit with one wiped or rolled-back disk at a time, and recover alone.
 
 Arguments: SEED DURATION_S. The faulty node is also killed, cut off or wiped again during its recovery.

@@ -1,3 +1,4 @@
+# test: pass requires=root
 """Nodes with empty disks rejoin their cluster, and acknowledge nothing outside it.
 
 Three founders in one rack grow by four nodes in two other racks, so each shard has one replica in the founders' rack.

@@ -1,3 +1,4 @@
+# test: pass
 """A follower relays for a node that cannot reach the leader.
 
 Nine nodes form three replica sets. One link is cut, in both directions, between the leader of a shard and a node

@@ -1,3 +1,4 @@
+# test: pass
 """A replacement machine needs only the original `node-N/` directory.
 
 The founders are retired one after another. Node 4, the first that was added, then loses its disk, and is replaced at the

@@ -1,3 +1,4 @@
+# test: pass
 """A backup is restored with its own shard IDs, although a forced recovery of the control group has left a gap in them.
 
 The control leaves out the forced recovery.

@@ -1,3 +1,12 @@
+# test: race
+# test: race --exit-code
+# test: fail --exit-code --other-machine
+# known issue: Other defects
+# trigger: `restore` is killed between its last commit and the response, and repeated on another machine or after 10
+#   minutes
+# effect: The repetition [exits with 1](journal/bugs/repeated-finished-restore.md), although the cluster is restored. It
+#   cannot be told from an attempt to return to the backup.
+# avoid: Treat `has finished already` as success.
 """An interrupted restore that is run again completes, or says that it has finished already.
 
 The command is killed after its last commit and before the response. The control kills it a few commits earlier.

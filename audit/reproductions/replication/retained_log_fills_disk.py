@@ -1,3 +1,4 @@
+# test: race requires=root
 """The log that a leader keeps for a stopped follower must not fill its disk.
 
 It needs root. A component overwrites one row, so the state does not grow. The control stops no follower.

@@ -1,3 +1,10 @@
+# test: pass --warning
+# test: fail
+# test: fail --removed-node
+# known issue: Security
+# trigger: A token is revoked while a node is cut off; a node is removed
+# effect: That node accepts the token without a time limit; clients with the old `ca.pem` still trust the removed node.
+# avoid: Stop the nodes that `token revoke` names. Give clients the reissued `ca.pem`.
 """A revocation takes effect everywhere.
 
 A token is revoked while node 4 is cut off from its peers, and is presented to that node 15 s later. The control leaves the

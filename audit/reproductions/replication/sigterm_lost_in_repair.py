@@ -1,3 +1,4 @@
+# test: pass
 """SIGTERM makes a node hand over its leaderships and exit with 0.
 
 The signal arrives while the node repairs damage that its scrub has found. The control sends it after the repair.

@@ -1,3 +1,4 @@
+# test: pass
 """Commands do not answer from the map of a node that is cut off.
 
 Node 1, which leads the control group, loses every link to its peers. A shard is added and a token revoked. Commands

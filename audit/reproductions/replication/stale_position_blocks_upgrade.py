@@ -1,3 +1,4 @@
+# test: pass requires=release-0.2
 """A store that release 0.2 serves, and closes cleanly, also serves after an upgrade.
 
 An earlier upgrade was undone by copying the saved directory over the current one, as `cp -a` and `tar x` do, which

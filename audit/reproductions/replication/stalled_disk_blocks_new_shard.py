@@ -1,3 +1,4 @@
+# test: pass requires=root
 """`add-shard` survives the failure of a chosen node, and a slow disk needs no operator.
 
 It needs root. The disk of one node of four stops completing writes, and shards are then added.

@@ -1,3 +1,4 @@
+# test: pass requires=root
 """One node's slow disk needs no operator. It needs root.
 
 The disk of node 1 stops completing writes. Components of a shard without a replica on that node are then deployed

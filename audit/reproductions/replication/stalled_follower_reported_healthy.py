@@ -1,3 +1,4 @@
+# test: pass requires=root
 """A restart has no downtime while every node is ready and every shard is healthy.
 
 It needs root. The disk of node 3 completes no write for 30 s under load. If `cluster status` still permits it, node 2 is

@@ -1,3 +1,6 @@
+# test: pass requires=release-0.1
+# test: pass requires=release-0.2 --release-0.2
+# test: pass --in-place
 """On a file-level copy of the data directory, a sole voter never leads alone.
 
 A one-node cluster's directory is copied, the cluster grows to three nodes, and the first node restarts on the copy in a

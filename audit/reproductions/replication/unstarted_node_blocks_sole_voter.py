@@ -1,3 +1,4 @@
+# test: pass
 """A restarted sole voter waits for an added node only until that node answers or is removed.
 
 `cluster init --add` prepares a second node, which never starts. The operator removes it, and restarts the first node.

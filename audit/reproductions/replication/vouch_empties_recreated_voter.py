@@ -1,3 +1,4 @@
+# test: pass
 """If all replicas of a shard are wiped, the shard waits, and `vouch` is refused for a replica whose log is incomplete.
 
 In a group of two, node 2 loses its store and is created again. Node 1 loses its store before the snapshot has arrived.

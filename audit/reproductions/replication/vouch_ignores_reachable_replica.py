@@ -1,3 +1,4 @@
+# test: pass
 """`vouch` only ends the wait for missing answers: a newer log on a reachable node still counts.
 
 A cluster grows from one node to three, and loses power. Node 3 stays down, node 2 restarts intact, and node 1 restarts on

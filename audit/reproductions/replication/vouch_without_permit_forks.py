@@ -1,3 +1,4 @@
+# test: pass
 """Reinstalled founders form no second cluster, even if an operator vouches for them.
 
 All three nodes stop. Nodes 2 and 3 are installed again from copies of their first directories, and node 1, which has the

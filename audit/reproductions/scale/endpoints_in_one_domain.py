@@ -1,3 +1,4 @@
+# test: pass
 """The generated client.toml must reach a cluster that has lost one of its three failure domains.
 
 The hosts are passed to `cluster init` zone by zone. `--control` passes them in alternating zones.

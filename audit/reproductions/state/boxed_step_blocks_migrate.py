@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --generic
 """`vatwork migrate` must rewrite the entries of a type that has only one default.
 
 The trigger is one type in a `Box<Vec>` and in a `Box<VecDeque>`, which gains a collection. With `--generic` a generic

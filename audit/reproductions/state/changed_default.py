@@ -1,3 +1,4 @@
+# test: pass
 """A field that read as its default must not read as another value after an accepted upgrade.
 
 One upgrade makes the field an `Option`, and one deletes its default. The control runs `vatwork migrate` first.

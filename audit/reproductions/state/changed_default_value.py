@@ -1,3 +1,4 @@
+# test: pass
 """An idle record and a saved message must keep the defaults that the running module reads for them.
 
 The upgrade changes a default function's result, an enum's `#[default]` variant and an `impl Default`.

@@ -1,3 +1,4 @@
+# test: pass
 """An idle record of a generic type must keep the default that the running module reads for it.
 
 The control runs `vatwork migrate` first.

@@ -1,3 +1,9 @@
+# test: pass
+# test: fail --unconfirmed
+# known issue: Other defects
+# trigger: A field's default, or its struct's `Default`, reads the time or the incarnation
+# effect: An upgrade that keeps the default is [refused](journal/bugs/default-changes-between-samples.md) too.
+# avoid: Run `migrate` or pass `--allow-removed-methods`, as the refusal says.
 """An upgrade that adds a field to a `#[serde(default)]` struct must be accepted, also if its default is the time.
 
 In the control that default is a constant. `--unconfirmed` omits `--allow-removed-methods`.

@@ -1,3 +1,14 @@
+# test: pass
+# test: pass requires=release-0.2 --sdk-0.2
+# test: pass requires=release-0.2 --sdk-0.2 --nested
+# test: pass requires=release-0.2 --sdk-0.2 --nested --constant
+# test: pass requires=release-0.1 --sdk-0.1
+# test: fail requires=release-0.2 --sdk-0.2 --release-0.2
+# known issue: Lost data and wrong answers
+# trigger: A module of the 0.1 or 0.2 SDK adds a field whose default reads the time, and nodes of those releases
+#   accepted it, or the upgrade's test misses that default
+# effect: The value [changes with each read](journal/bugs/clock-defaults.md) until its record is written.
+# avoid: Rebuild the module, or run `migrate` after the upgrade.
 """A stored value must not change between two reads without a write.
 
 The trigger is an added field whose default reads the delivery's time. The control runs `migrate` before the reads.

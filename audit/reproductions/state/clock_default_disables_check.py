@@ -1,3 +1,4 @@
+# test: pass
 """An idle record must keep its default, although an unrelated field's default reads the delivery's time.
 
 `get_unix_time_us` makes no syscall. The control omits that default.

@@ -1,3 +1,4 @@
+# test: pass requires=release-0.2 --sdk-0.2
 """A stored value must not change between two reads without a write, or the upgrade must be refused.
 
 The modules are from the SDK that `--sdk-0.1` or `--sdk-0.2` selects. The upgrade adds a default that reads the time.

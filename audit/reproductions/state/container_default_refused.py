@@ -1,3 +1,4 @@
+# test: pass
 """Adding a field with a default to a parameter's type is a safe upgrade, and must be accepted.
 
 The struct gets `#[serde(default)]`, and its `Option` field still defaults to `None`. The control marks only the field.

@@ -1,3 +1,4 @@
+# test: pass
 """An idle record must keep its default if the new one differs only between the sampled times.
 
 The control runs `vatwork migrate` first.

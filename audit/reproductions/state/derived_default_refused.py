@@ -1,3 +1,4 @@
+# test: pass
 """An upgrade that adds an enum and a field with a default function to a defaulted struct must be accepted.
 
 The control omits the enum.

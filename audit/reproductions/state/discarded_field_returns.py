@@ -1,3 +1,4 @@
+# test: pass
 """Values that an upgrade reported as discarded must not reappear in a later version's new field.
 
 The control runs `vatwork migrate` between the two upgrades.

@@ -1,3 +1,4 @@
+# test: pass
 """Deleting the alias of an optional field while records still use the old name.
 
 The upgrade must be refused, or the field must keep its value. The control runs `vatwork migrate` first.

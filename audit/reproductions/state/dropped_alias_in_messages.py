@@ -1,3 +1,4 @@
+# test: pass
 """Deleting an alias that an awaited result or a queued message still needs.
 
 The steps follow the manual: rename with `alias`, run `vatwork migrate`, drop the alias. No flag is passed.

@@ -1,3 +1,4 @@
+# test: pass
 """An upgrade that only adds a `#[serde(default)]` field must be accepted, also inside a defaulted struct.
 
 The added field is an enum. In the control it is an integer.

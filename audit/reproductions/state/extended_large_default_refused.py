@@ -1,3 +1,4 @@
+# test: pass
 """An upgrade that adds an optional field must be accepted, also in a struct whose default exceeds 64 KiB.
 
 The control's default is smaller than that.

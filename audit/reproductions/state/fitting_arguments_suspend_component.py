@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --fuel
 """No size of an argument may suspend a component whose method is empty.
 
 The trigger is an argument whose decoding ends just below the memory limit, so that the SDK cannot load the object's

@@ -1,3 +1,4 @@
+# test: pass
 """A suspended component must accept a fix that changes no type.
 
 The trigger is growth past the check's sample after an accepted rollback. The control adds 300 entries, not 3,000.

@@ -1,3 +1,4 @@
+# test: pass
 """A `previous` type that lacks a stored field, which the running module reads, must be refused.
 
 The trigger is that the records predate an earlier `compatible_since`. The control runs `vatwork migrate` first.

@@ -1,3 +1,4 @@
+# test: pass
 """An upgrade to the same module must be accepted, although a parameter has two defaults of 550 kB.
 
 In the control they belong to a stored type instead.

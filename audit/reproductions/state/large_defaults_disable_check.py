@@ -1,3 +1,4 @@
+# test: pass
 """An idle record must keep its default, although the defaults of unrelated fields total over 1 MiB.
 
 In the control they total just under 1 MiB.

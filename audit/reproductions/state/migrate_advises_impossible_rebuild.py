@@ -1,3 +1,4 @@
+# test: pass requires=release-0.1 --sdk-0.1
 """`vatwork migrate` must succeed for a correct module of the 0.1 SDK, at the latest after the remedy that it advises.
 
 The module has two collections of one value type. The trigger is `#[serde(untagged)]` on an unrelated parameter's type.

@@ -1,3 +1,8 @@
+# test: pass
+# test: pass --step
+# test: pass --sole-root
+# test: pass requires=release-0.2 --sdk-0.2
+# test: pass requires=release-0.2 --step --sdk-0.2
 """`vatwork migrate` must convert an entry as a read does, or fail.
 
 The trigger is `migrate` of a subaccount's entry whose default calls `get_ref()`, where the root has the same kind.

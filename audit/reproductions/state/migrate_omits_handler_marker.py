@@ -1,3 +1,5 @@
+# test: pass
+# test: race requires=release-0.2 --confirmed
 """A timer that the step of a subaccount's entry has set must not run on the root.
 
 The trigger is `migrate` of that entry, whose step builds a handler without a receiver. The subaccount is then freed, and an

@@ -1,3 +1,6 @@
+# test: pass
+# test: pass requires=release-0.2 --sdk-0.2
+# test: pass requires=release-0.1 --sdk-0.1
 """`vatwork migrate` must give each entry the value that its own type's step or default gives it, or fail.
 
 The trigger is `migrate` on two collections whose value types share a name. The control migrates by reading.

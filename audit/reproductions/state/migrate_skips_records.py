@@ -1,3 +1,4 @@
+# test: pass
 """After `vatwork migrate` succeeds, the next version can drop an alias.
 
 The trigger is an earlier rollback of a version that added an optional field. The control omits that version.

@@ -1,3 +1,5 @@
+# test: pass requires=release-0.2 --sdk-0.2
+# test: pass requires=release-0.2 --sdk-0.2 --step
 """`vatwork migrate` must fail if a module of the 0.2 SDK stores the root instead of the migrating object.
 
 The trigger is `migrate` of an object that already refers to the root. With `--step` a step drops that reference.

@@ -1,3 +1,11 @@
+# test: pass requires=release-0.2
+# test: pass requires=release-0.2 --wrapping-default
+# test: fail requires=release-0.2 --wrapping
+# known issue: Hangs and crashes
+# trigger: Nodes of release 0.2 deployed a module of the 0.3 SDK that was built without `overflow-checks`
+# effect: After the nodes' upgrade its component is [suspended](journal/bugs/modules-deployed-under-0-2.md), and calls
+#   wait.
+# avoid: Upgrade it to a module from `vatwork build`.
 """Modules of the current SDK are deployed on nodes of release 0.2, which are then upgraded.
 
 An idle record must keep its default in the next upgrade. The control starts with the current binary.

@@ -1,3 +1,4 @@
+# test: pass requires=release-0.1 --sdk-0.1
 """`vatwork migrate` must succeed if only one collection field has the value type's name.
 
 The trigger is that the field is a map of maps. With `--sdk-0.1` or `--sdk-0.2` the modules are from that SDK.

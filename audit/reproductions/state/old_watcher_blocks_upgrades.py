@@ -1,3 +1,4 @@
+# test: pass requires=release-0.2
 """An upgrade that changes no type must be accepted although release 0.2 changed the outcome of a pending watcher.
 
 The control creates the watcher after that change.

@@ -1,3 +1,4 @@
+# test: pass
 """An idle record must keep its default if the new one fills a field that was omitted as empty.
 
 The field's struct has a member with `#[serde(bound)]`. The control runs `vatwork migrate` first.

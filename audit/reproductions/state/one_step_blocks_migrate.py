@@ -1,3 +1,4 @@
+# test: pass
 """`vatwork migrate` must rewrite the entries of a type that has only one default.
 
 The trigger is one type in a `Vec` and in a `VecDeque`, which gains a collection. In the control both are a `Vec`.

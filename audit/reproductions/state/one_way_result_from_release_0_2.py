@@ -1,3 +1,8 @@
+# test: fail requires=release-0.2
+# known issue: Hangs and crashes
+# trigger: The deferred result of a one-way message was pending at the upgrade from 0.2
+# effect: Its failure [leaves no dead letter](journal/bugs/one-way-tail-call.md).
+# avoid: Call such a method, and watch its result.
 """A one-way message whose deferred result is rejected must leave a dead letter.
 
 The trigger is that nodes of release 0.2 deliver the message, and the current ones its rejection.

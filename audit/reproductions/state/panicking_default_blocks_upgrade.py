@@ -1,3 +1,5 @@
+# test: pass requires=release-0.2
+# test: pass --current-sdk
 """A component of the 0.2 SDK whose default function panics must accept the fix, because `migrate` cannot succeed.
 
 In the control no record lacks the field. `--current-sdk` builds the modules with the current SDK.

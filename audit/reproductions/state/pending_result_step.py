@@ -1,3 +1,4 @@
+# test: pass
 """After an upgrade with `--allow-removed-methods`, a waiting caller gets an error or the right value, never another.
 
 The bank's result type gets a step that keeps its encoding while a caller awaits it. The control omits the flag.

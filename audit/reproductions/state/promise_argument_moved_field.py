@@ -1,3 +1,4 @@
+# test: pass
 """A queued call's `Promise<Order>` argument must keep its limit when that field moves to a nested struct.
 
 The control renames the field within its struct.

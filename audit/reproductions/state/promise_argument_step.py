@@ -1,3 +1,4 @@
+# test: pass
 """A queued call's `Promise<Amount>` argument must keep its meaning when `Amount` gets a migration step.
 
 The control omits `--allow-removed-methods`.

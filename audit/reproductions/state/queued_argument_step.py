@@ -1,3 +1,4 @@
+# test: pass
 """A saved message must not be read with the meaning of a later version of its parameter type.
 
 Case `queued`: the message is in the component's queue, and the step also drops an optional field.

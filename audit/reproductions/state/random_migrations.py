@@ -1,3 +1,4 @@
+# test: manual
 """Walks ledgers through schema-changing upgrades, rollbacks and migrations under load, traps, a quota and node faults.
 
 Checks every answer, stored value, handler and upgrade against the record. The control injects no node faults.

@@ -1,3 +1,4 @@
+# test: pass
 """An idle record must keep its limit when a field is renamed inside a defaulted struct that it lacks.
 
 The control keeps the old name as an alias.

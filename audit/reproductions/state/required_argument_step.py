@@ -1,3 +1,4 @@
+# test: pass
 """A saved argument must not decode with another meaning, even with `--allow-removed-methods`.
 
 The upgrade adds a step to a type inside a parameter, which also ceases to be optional. The control keeps it optional.

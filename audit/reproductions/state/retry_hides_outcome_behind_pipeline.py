@@ -1,3 +1,5 @@
+# test: pass
+# test: pass --error
 """A retried call whose first attempt committed must not read as a definite failure if a pipelined tail call traps.
 
 With `--error` its target returns an error instead. In the control the tail call is not pipelined.

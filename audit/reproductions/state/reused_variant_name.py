@@ -1,3 +1,4 @@
+# test: pass
 """A stored variant must not turn into another when a later version reuses its former name.
 
 The control runs `vatwork migrate` before that upgrade.

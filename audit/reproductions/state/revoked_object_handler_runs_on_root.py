@@ -1,3 +1,4 @@
+# test: pass requires=release-0.2 --sdk-0.2
 """A timer that an object of the root's kind has set must not run on the root.
 
 The trigger is one delivery that creates and revokes that object, before an upgrade gives the timer's handler a receiver.

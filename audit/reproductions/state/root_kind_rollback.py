@@ -1,3 +1,4 @@
+# test: pass
 """A rollback must be refused, or keep each hold with its owner, if other objects have the root's kind.
 
 The control gives the struct an `UnknownFields` member.

@@ -1,3 +1,4 @@
+# test: pass
 """A hold must stay with its owner if the root's value moves to a new object after a rollback.
 
 Refusing the rollback or trapping is correct too. The control gives the struct an `UnknownFields` member.

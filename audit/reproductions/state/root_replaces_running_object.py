@@ -1,3 +1,18 @@
+# test: pass
+# test: pass --freed
+# test: pass --migrate
+# test: pass --migrate --compare
+# test: pass requires=release-0.2 --sdk-0.2
+# test: pass requires=release-0.2 --migrate --sdk-0.2
+# test: pass requires=release-0.2 --freed --sdk-0.2
+# test: race requires=release-0.2 --freed --release-0.2
+# test: pass requires=release-0.2 --migrate --compare --sdk-0.2
+# test: fail requires=release-0.2 --freed --sdk-0.2 --release-0.2
+# known issue: Lost data and wrong answers
+# trigger: In a module of the 0.1 or 0.2 SDK, a non-root object of the root's kind built a handler without `self`, and
+#   nodes of release 0.1 or 0.2 freed it; an upgrade adds `self` while the handler is pending
+# effect: Accepted. The handler [runs on the root](journal/bugs/root-replaces-object.md).
+# avoid: Keep that handler, and add one with another name.
 """A timer that an object of the root's kind has set must not run on the root.
 
 The trigger is an upgrade that gives a pending timer's handler a receiver. In the control it had one already.

@@ -1,3 +1,4 @@
+# test: pass
 """A hold must stay with its owner if the root swaps values with an existing object after a rollback.
 
 Refusing the rollback or trapping is correct too. The control gives the struct an `UnknownFields` member.

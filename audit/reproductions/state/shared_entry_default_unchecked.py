@@ -1,3 +1,4 @@
+# test: pass
 """An upgrade that changes a default must be refused while a live record lacks the field.
 
 The trigger is a change in the second of two value types that share a name. The control changes the first.

@@ -1,3 +1,5 @@
+# test: pass --nested
+# test: pass
 """An upgrade must be refused while a stored `Promise<T>` cannot read the old type.
 
 The trigger is a second collection of promises with another value type. The control leaves it out.

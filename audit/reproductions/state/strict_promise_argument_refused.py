@@ -1,3 +1,4 @@
+# test: pass
 """`--allow-removed-methods` must permit dropping an alias of a promised struct with `deny_unknown_fields`.
 
 A value with the old name is then rejected, not misread. The control keeps the alias.

@@ -1,3 +1,4 @@
+# test: pass requires=release-0.2
 """A component of the 0.2 SDK that a trap suspended must accept a fix that changes no type or default.
 
 An idle record lacks a field with a default function. Requiring `vatwork migrate` is correct only if that works.

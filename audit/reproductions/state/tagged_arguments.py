@@ -1,3 +1,4 @@
+# test: pass
 """Arguments that serde buffers must be as strict as others, and independent of field order.
 
 The control sends the same values as maps whose tag is first.

@@ -1,3 +1,6 @@
+# test: pass --collection
+# test: pass --clock
+# test: pass requires=release-0.2 --sdk-0.2
 """An idle record must keep a default that holds a collection, reads the time, or is in a module of the 0.2 SDK.
 
 The argument is `--collection`, `--clock` or `--sdk-0.2`. The control runs `vatwork migrate` first.

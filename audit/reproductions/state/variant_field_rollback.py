@@ -1,3 +1,4 @@
+# test: pass
 """The remedy that a refused rollback names must compile and keep the field, also for an enum's struct variant.
 
 The control uses a newtype variant, whatever the refusal says.

@@ -1,3 +1,4 @@
+# test: pass
 """Memory stays bounded, because queues are stored rows.
 
 A client submits 400,000 keyed commands that stay pending (monitors), and disconnects. Each key has 1,024 bytes.

@@ -1,3 +1,4 @@
+# test: pass
 """A method must be admitted again once it no longer feeds the queue that overdrew its component's credit.
 
 HTTP sends make `relay` feed a suspended component until they get 429. `relay` then gets a healthy target, and a client

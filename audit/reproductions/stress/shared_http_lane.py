@@ -1,3 +1,4 @@
+# test: pass
 """A delivery without credit holds only the later events of its own sender.
 
 One client sends 60 one-way HTTP messages to `relay`, which forwards 500 KB for each to a suspended component. Another

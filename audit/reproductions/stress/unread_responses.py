@@ -1,3 +1,4 @@
+# test: pass
 """A node keeps at most 128 MiB of unread responses, and half of that for one token.
 
 A gRPC client with a client token stops reading its four streams, as a stuck consumer does, and keeps fetching a stored

@@ -1,5 +1,5 @@
 //! jemalloc and its options. It also replaces `malloc`, so RocksDB shares its pages, and a background
-//! thread returns free ones to the system. See `journal/allocator.md`.
+//! thread returns free ones to the system. See `journal/design/allocator.md`.
 #![allow(unsafe_code)]
 
 use std::ptr;

@@ -115,7 +115,7 @@ pub struct LoadOptions {
     pub sessions: SessionPlacement,
     /// Give each thread the calls to a few shards, so that a node has about one client connection
     // This saves most client packets on a large cluster. It is off because independent clients are
-    // the harder case; use it to model one front end. See `journal/headroom.md`.
+    // the harder case; use it to model one front end. See `journal/design/headroom.md`.
     #[arg(long)]
     pub partition_by_shard: bool,
     /// The API through which the calls are made

@@ -1,7 +1,7 @@
 //! Finds the shards in which a program may have opened a session with the same key.
 //!
 //! A program that opens a keyed session in the shard of a name gets another session once that name
-//! is deployed again elsewhere. See `journal/repeat-after-deploy.md`.
+//! is deployed again elsewhere. See `journal/bugs/repeat-after-deploy.md`.
 
 use std::sync::Arc;
 

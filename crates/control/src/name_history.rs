@@ -1,4 +1,4 @@
-//! The components that have had each name. See `journal/key-after-new-deployment.md`.
+//! The components that have had each name. See `journal/bugs/key-after-new-deployment.md`.
 
 use vatwork_types::{
     ComponentId,

@@ -1,5 +1,5 @@
 //! Dates the bytes of a connection. A pipelined HTTP/1.1 request waits unread, in the socket or in a
-//! buffer, until the previous one is answered. See `journal/pipelined-repeat-runs-again.md`.
+//! buffer, until the previous one is answered. See `journal/bugs/pipelined-repeat-runs-again.md`.
 
 use std::{
     collections::VecDeque,

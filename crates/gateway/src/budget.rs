@@ -2,7 +2,7 @@
 //!
 //! Whatever a connection makes the node hold is a [`Lease`]. A budget that is short of capacity
 //! evicts the oldest lease of the owner that holds most, which closes that lease's connection. So
-//! an owner can displace only itself or a larger one. See `journal/connection-budgets.md`.
+//! an owner can displace only itself or a larger one. See `journal/design/connection-budgets.md`.
 
 use std::{
     cmp::Reverse,

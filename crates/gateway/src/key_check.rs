@@ -1,5 +1,5 @@
 //! Refuses an idempotency key that a session with the same session key stores in another shard.
-//! See `journal/repeat-after-deploy.md`.
+//! See `journal/bugs/repeat-after-deploy.md`.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! Detects pauses of this process, during which requests wait unread in its sockets.
-//! See `journal/repeat-after-key-expiry.md`.
+//! See `journal/bugs/repeat-after-key-expiry.md`.
 
 use std::{collections::VecDeque, time::Duration};
 

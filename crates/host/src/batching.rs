@@ -1,5 +1,5 @@
 //! Keeps the packets that hold nothing but frames within a share of this node's spare CPU time,
-//! however many peers exchange frames with it. See `journal/fan-in.md`.
+//! however many peers exchange frames with it. See `journal/design/fan-in.md`.
 //!
 //! Each such packet, sent or received, adds its measured cost to a leaky bucket. The bucket's level
 //! is the *batching interval*, which every header advertises: the least time between a peer's

@@ -32,7 +32,7 @@ pub struct HostConfig {
     /// Worker 0 is part of the host. If there are others, they share the kernel shards.
     pub worker_count: usize,
     /// While a group has this many uncommitted entries, new work accumulates into a larger one.
-    /// See `journal/adaptive-batching.md`.
+    /// See `journal/design/adaptive-batching.md`.
     pub pipeline_depth: usize,
     /// Reads the CPU time of the calling thread. Constant in a simulation, where turns take none.
     pub read_thread_cpu_time: fn() -> Duration,

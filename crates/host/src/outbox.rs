@@ -1,5 +1,5 @@
 //! Turns the messages for one peer into packets, so that no message waits behind another stream's
-//! bulk data. See `journal/fan-in.md`.
+//! bulk data. See `journal/design/fan-in.md`.
 //!
 //! A message goes straight into the next packet while the [`SendWindow`] has room. Otherwise it
 //! joins the *backlog* of its [`Stream`]. Backlogged streams take turns, one fragment at a time.

@@ -1,7 +1,7 @@
 //! The failure detector's timeout for one peer, which grows while it keeps expiring wrongly.
 //!
 //! A node sends no heartbeat during a long step. With a fixed timeout, a message whose step exceeds
-//! it would depose one leader after another, and never commit. See `journal/election-livelock.md`.
+//! it would depose one leader after another, and never commit. See `journal/design/election-livelock.md`.
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! A two-level tree for the frames of a *hub*: a node that needs a long batching interval, because
 //! it exchanges frames with many peers. With the tree, it has links to only the square root of
-//! that many, and so needs a much shorter interval. See `journal/fan-in.md`.
+//! that many, and so needs a much shorter interval. See `journal/design/fan-in.md`.
 //!
 //! The hub alone chooses the relays. A peer sends its frames back the way that the hub's last one
 //! came. Relays keep no state, and either end sends directly again when replies stop.

@@ -3,7 +3,7 @@
 //! another leader would be no faster.
 //!
 //! Nodes only compare their shares with each other, so a condition that all of them have moves no
-//! leadership. See `journal/starved-leaders.md`.
+//! leadership. See `journal/design/starved-leaders.md`.
 
 use std::{mem, time::Duration};
 

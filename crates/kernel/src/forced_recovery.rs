@@ -8,7 +8,7 @@
 //!
 //! Forcing also commits the replica's uncommitted entries, so equal cursors prove nothing by
 //! themselves. They do if each peer's segments came from epochs that the replica has seen commit.
-//! See `journal/lost-shards.md`.
+//! See `journal/design/lost-shards.md`.
 //!
 //! The cluster map can lack a shard, if it is stale or was forced too. So the channel with a shard
 //! that is listed later carries no frame until it has been compared, and a conflict stops the kernel.

@@ -23,7 +23,7 @@ use crate::{
 const SERIAL_BITS: u32 = vatwork_types::session::ORDER_GROUP_SHIFT;
 /// A new epoch starts here, which leaves 2^43 names for the time that it takes to commit.
 const RENEWAL_SERIAL: u64 = 1 << (SERIAL_BITS - 1);
-/// Bounds the table of serials at about 2 MiB. See `journal/repeated-runs.md`.
+/// Bounds the table of serials at about 2 MiB. See `journal/design/repeated-runs.md`.
 const MAX_TRACKED_HOLDER_COUNT: usize = 25_000;
 
 /// The lifetime of whatever outlives incarnations.

@@ -1,4 +1,4 @@
-//! Decides when a node has become idle and should release its caches. See `journal/node-memory.md`.
+//! Decides when a node has become idle and should release its caches. See `journal/design/node-memory.md`.
 
 use std::time::Duration;
 

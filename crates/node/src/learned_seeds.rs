@@ -1,7 +1,7 @@
 //! Records beside the store every node that has been added to the cluster.
 //!
 //! A sole voter on an older store then queries them, even if its configuration lists no seeds. See
-//! `journal/old-sole-voter.md`.
+//! `journal/bugs/old-sole-voter.md`.
 
 use std::{
     fs::{self, File},

@@ -17,7 +17,7 @@ pub struct ReplicationConfig {
     /// How long appends to a voter that commits do not need wait to share a packet and a sync.
     /// 15 ms saved a third of the packets and a quarter of the syncs. It is off by default because
     /// a commit no longer gets the faster of two followers, which added up to 1 ms to the median.
-    /// Turn it on where packets or disk operations are capped. See `journal/adaptive-batching.md`.
+    /// Turn it on where packets or disk operations are capped. See `journal/design/adaptive-batching.md`.
     pub spare_append_delay: Duration,
     /// A leadership transfer is abandoned after this long.
     pub transfer_timeout: Duration,

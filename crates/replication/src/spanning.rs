@@ -4,7 +4,7 @@
 //! empty write set, in one step. A new leader's first entry has another term, so a run that it
 //! inherits without that end is void. Neither the applied index nor the log's base rests within a
 //! run, so stored state, snapshots and readers see all of a write set or none.
-//! See `journal/bounded-entries.md`.
+//! See `journal/design/bounded-entries.md`.
 
 use std::{collections::VecDeque, ops::Range};
 

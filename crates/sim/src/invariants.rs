@@ -70,7 +70,7 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
         // The ancestry in an exit record, and its charge to each ancestor.
         "tree_members" => *row_count > trees.child_count,
         "tree_usage" => *row_count > shard_count * trees.parent_count,
-        // An open bug: see `journal/terminated-tree-records.md`.
+        // An open bug: see `journal/bugs/terminated-tree-records.md`.
         "terminated_trees" => *row_count > shard_count * trees.terminated_count,
         _ => !PERMANENT_TABLES.contains(&table),
     });

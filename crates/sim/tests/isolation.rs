@@ -47,16 +47,31 @@ fn expect_violation(offence: Offence) {
     assert!((0..24).any(has_violation), "offence={offence:?} no longer holds a bystander");
 }
 
+// known issue: Other defects
+// trigger: A neighbour spawns a large tree, commits 30,000 or more writes at once, or writes large
+//   values over links of 100 Mbit/s
+// effect: Unrelated calls exceed the [isolation bound](docs/simulation.md#isolation).
+// avoid: Give it a dedicated shard, and divide bulk work.
 #[test]
 fn expected_failure_of_spawn_tree() {
     expect_violation(Offence::SpawnTree);
 }
 
+// known issue: Other defects
+// trigger: A neighbour spawns a large tree, commits 30,000 or more writes at once, or writes large
+//   values over links of 100 Mbit/s
+// effect: Unrelated calls exceed the [isolation bound](docs/simulation.md#isolation).
+// avoid: Give it a dedicated shard, and divide bulk work.
 #[test]
 fn expected_failure_of_blob_writes_on_slow_links() {
     expect_violation(Offence::BlobWritesOnSlowLinks);
 }
 
+// known issue: Other defects
+// trigger: A neighbour spawns a large tree, commits 30,000 or more writes at once, or writes large
+//   values over links of 100 Mbit/s
+// effect: Unrelated calls exceed the [isolation bound](docs/simulation.md#isolation).
+// avoid: Give it a dedicated shard, and divide bulk work.
 #[test]
 fn expected_failure_of_large_transaction() {
     expect_violation(Offence::LargeTransaction);

@@ -1,7 +1,7 @@
 //! A hash map for keys that a component or a client chooses.
 //!
 //! Keys that collide under a fixed hash function are easy to construct, and make each lookup linear
-//! on a thread that other components share. See `journal/speed-change-review.md`.
+//! on a thread that other components share. See `journal/design/speed-change-review.md`.
 
 use std::{
     collections::HashMap,

@@ -1,5 +1,5 @@
 //! Why a request is refused for overload, and the rule by which shards and clients distinguish an
-//! overload from a burst. See `journal/admission.md`.
+//! overload from a burst. See `journal/design/admission.md`.
 
 use std::{fmt, time::Duration};
 

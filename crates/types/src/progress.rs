@@ -1,6 +1,6 @@
 //! Whether a shard's work advances. All unfinished work waits in a [`WorkQueue`], and a queue is
 //! stalled if its oldest element stays the same. Its length does not matter, so neither an idle nor
-//! an overloaded shard is stalled. See `journal/stall-detection.md`.
+//! an overloaded shard is stalled. See `journal/design/stall-detection.md`.
 
 use std::fmt;
 

@@ -3,7 +3,7 @@
 //! A body is CBOR. A name inside it is the one-entry map `{null: slot_index}`, which no JSON
 //! document or text-keyed map can collide with. Encoding and decoding enforce the same nesting
 //! limit, so a record that was written can be read. `cbor4ii` reads and writes the items;
-//! `journal/body-codec.md` explains why its serde adapter is not used.
+//! `journal/design/body-codec.md` explains why its serde adapter is not used.
 
 mod decoder;
 mod encoder;

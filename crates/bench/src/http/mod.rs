@@ -2,7 +2,7 @@
 //! connections that is spread over all nodes, with no knowledge of shards or leaders.
 //!
 //! The pool is opened before the load. One that grew on demand would answer a rise in latency with
-//! TLS handshakes, which raise it further (`journal/http-api.md`).
+//! TLS handshakes, which raise it further (`journal/design/http-api.md`).
 
 mod connection;
 

@@ -18,7 +18,7 @@ use crate::{
     run_marker::RunMarker,
 };
 
-/// See `journal/backup.md`.
+/// See `journal/design/backup.md`.
 const DEFAULT_READ_MIB_PER_S: NonZeroU32 = NonZeroU32::new(8).unwrap();
 /// A later `restore` is more likely an attempt to return to the backup than a repetition.
 const MAX_RESTORE_REPETITION_DELAY: Duration = Duration::from_secs(600);

@@ -2,7 +2,7 @@
 //!
 //! A packet costs a node several times as much CPU as the call in it. So a connection with many
 //! requests in each round trip sends only a few frames in one. A loaded node answers later, and
-//! thereby gets fewer frames from every client. See `journal/client-coalescing.md`.
+//! thereby gets fewer frames from every client. See `journal/design/client-coalescing.md`.
 
 use std::time::Duration;
 

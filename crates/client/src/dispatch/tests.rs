@@ -162,6 +162,11 @@ fn new_call_does_not_wait_for_all_pending_outcomes_to_be_fetched() {
     check_new_call_behind_fetches(4096);
 }
 
+// known issue: Other defects
+// trigger: A Rust client with thousands of pending calls loses its route
+// effect: It resends 4,096 fetches beside a new call, [one
+//   more](journal/bugs/loosened-tests.md#restored-later) than its test first allowed.
+// avoid: No effect is known.
 #[test]
 #[should_panic(expected = "resend_count=4096")]
 fn expected_failure_of_new_call_behind_fewer_than_4096_fetches() {

@@ -2,7 +2,7 @@
 //!
 //! A window has no limit until a sign of overload. Each sign cuts the limit, which grows back with
 //! time. A session that sheds load refuses the excess before it is numbered or sent, which costs no
-//! node anything. Any other session delays it. See `journal/admission.md`.
+//! node anything. Any other session delays it. See `journal/design/admission.md`.
 
 use std::{
     hash::BuildHasher,

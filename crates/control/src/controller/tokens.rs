@@ -1,5 +1,5 @@
 //! Creates and revokes tokens, and decides whose sessions and idempotency keys a new one gets.
-//! See `journal/idempotency-keys.md`.
+//! See `journal/design/idempotency-keys.md`.
 
 use std::collections::BTreeSet;
 

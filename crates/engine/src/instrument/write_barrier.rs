@@ -1,5 +1,5 @@
 //! Card marking: guest code records which parts of its memory it writes, so that the reset after a
-//! delivery costs in proportion to those. See `journal/guest-memory-reset.md`.
+//! delivery costs in proportion to those. See `journal/design/guest-memory-reset.md`.
 //!
 //! The card table is a second memory, which the original module cannot name. It has one byte for
 //! each [`CARD_BYTES`] of the address space.

@@ -1,5 +1,5 @@
 //! Obtains machine code from the cheapest source: the disk, another node, or the compiler. See
-//! `journal/shared-compilation.md`.
+//! `journal/design/shared-compilation.md`.
 //!
 //! An *artifact* is a checksum, keyed by a [`CodeKey`], followed by Wasmtime's serialization. It has
 //! the same form on disk and between nodes.

@@ -2,7 +2,7 @@
 //!
 //! Compilation cannot be interrupted, and its cost is not linear in a module's size: it grows with a
 //! function's blocks times its live values. One unit of cost is a plain instruction, which takes
-//! about 450 bytes while its function is being compiled. `journal/limits.md` has the measurements.
+//! about 450 bytes while its function is being compiled. `journal/design/limits.md` has the measurements.
 
 use wasmparser::{
     FuncValidator, FunctionBody, Operator, Parser, Payload, ValidPayload, Validator,

@@ -1,7 +1,7 @@
 //! Finds the idempotency keys that were used before a name moved to its current component.
 //!
 //! A name moves only after its component has ended, so no further key can run on a predecessor, and
-//! reading its keys needs no lock. See `journal/key-after-new-deployment.md`.
+//! reading its keys needs no lock. See `journal/bugs/key-after-new-deployment.md`.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;

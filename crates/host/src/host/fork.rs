@@ -3,7 +3,7 @@
 //! A sole founder on a block-level image from before the growth, which reaches no peer at its start,
 //! cannot tell that from a cluster of one node. Its logs then reuse the terms and indexes of the real
 //! groups, so Raft would join the two. The first packet of a real peer proves the fork, and the
-//! node then stops for as long as it has this store. See `journal/replica-count.md`.
+//! node then stops for as long as it has this store. See `journal/design/replica-count.md`.
 
 use std::sync::Arc;
 

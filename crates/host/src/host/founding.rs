@@ -8,12 +8,12 @@
 //! A process that cannot have lost a replica needs only a majority of the founders. Each
 //! process registers with the control group before it founds an initial shard, so the first one of
 //! a node knows that, and any process knows it of the shards that are added after it registered.
-//! For the control group itself, only an operator can. See `journal/founding.md`.
+//! For the control group itself, only an operator can. See `journal/design/founding.md`.
 //!
 //! Reinstalled witnesses look new too. So the first founder also needs a one-time permit from an
 //! operator, and the control group's other founders wait for it. A sole founder's witnesses are its
 //! seeds. A founder that an operator lets go on without the others needs a permit of its own.
-//! See `journal/reinstalled-founders.md`.
+//! See `journal/bugs/reinstalled-founders.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -2,7 +2,7 @@
 //!
 //! The shard may have been forced from another replica meanwhile, which only the map can show. The
 //! wait is bounded, because restarts must work while the control group is down.
-//! See `journal/restart-reverses-fence.md`.
+//! See `journal/bugs/restart-reverses-fence.md`.
 
 use std::time::Duration;
 

@@ -4,7 +4,7 @@
 //! that has not been removed: the seeds, and those in the map of this node or of any that answers.
 //! A group grows only onto a node that its leader knows, and the driver records those as seeds
 //! outside the store. A copy of all files can lack them, so it never leads alone.
-//! See `journal/old-sole-voter.md`.
+//! See `journal/bugs/old-sole-voter.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -14,7 +14,7 @@ use crate::{routes::Target, worker::Command};
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a node that is shutting down keeps serving, because a successor would have to wait for
-/// its modules. See `journal/rolling-restarts.md`.
+/// its modules. See `journal/design/rolling-restarts.md`.
 const PEER_COMPILATION_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Shutdown {

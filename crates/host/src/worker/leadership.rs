@@ -11,7 +11,7 @@ use super::{Event, Leader, Machine, Worker, cuts::Cuts};
 use crate::HostConfig;
 
 /// A shard's epochs start at a random number, so that a cluster that is installed again on empty
-/// machines does not repeat its names. Epochs then take 4 bytes: `journal/founding.md`.
+/// machines does not repeat its names. Epochs then take 4 bytes: `journal/design/founding.md`.
 const EPOCH_ORIGIN_COUNT: u64 = 1 << 28;
 /// How long a forced shard waits for the map to record its forced recovery, which stops every earlier
 /// history from serving. It then serves anyway, because the control group may be down.

@@ -1,4 +1,4 @@
-//! Decides when a leader's work becomes a log entry. See `journal/scheduler.md`.
+//! Decides when a leader's work becomes a log entry. See `journal/design/scheduler.md`.
 //!
 //! An entry costs packets and syncs on every replica. So a batch that a caller waits for is proposed
 //! as soon as the pipeline has room, and one of background work only once it is full.

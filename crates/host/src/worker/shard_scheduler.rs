@@ -35,7 +35,7 @@ pub struct ShardScheduler {
 impl ShardScheduler {
     /// Returns whether this turn runs slices and proposes batches. Outputs leave only when a turn
     /// ends, so on a saturated thread the acknowledgements and results that are ready get a turn of
-    /// their own. See `journal/isolation-simulation.md`.
+    /// their own. See `journal/design/isolation-simulation.md`.
     pub fn begin_turn(&mut self, has_outputs: bool) -> bool {
         !(mem::take(&mut self.was_turn_full) && has_outputs)
     }

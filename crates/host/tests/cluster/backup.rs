@@ -63,6 +63,11 @@ fn a_shard_confirms_a_map_version_only_once_its_leader_has_it() {
     assert_eq!(cluster.wait_for_response(request_id).0, Response::Done);
 }
 
+// known issue: Other defects
+// trigger: A follower that has lost every update of the cluster map is elected just as a restore
+//   resumes its shard
+// effect: It can [place a spawn in a dedicated shard](journal/bugs/restore-dedicated-shards.md).
+// avoid: Name the spawn's shard.
 /// Node 3 receives the log of shard 2, but its request for the map that dedicates shard 1 is lost.
 #[test]
 #[should_panic(expected = "a spawn was placed in the dedicated shard")]

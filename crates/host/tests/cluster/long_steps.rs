@@ -153,6 +153,11 @@ fn a_delivery_that_freezes_every_leader_commits() {
     run_long_delivery(3, 1, Duration::from_secs(20));
 }
 
+// known issue: Hangs and crashes
+// trigger: A legal delivery of 120,000 writes on slow nodes with `worker_count = 1`
+// effect: Each leader is deposed and the next repeats it. A step of 20 s takes over 180 s to
+//   commit, and one of over 24 s may never.
+// avoid: Keep the default `worker_count`.
 #[test]
 #[should_panic(expected = "with step_duration=20s")]
 fn expected_failure_of_20_second_step_within_180_seconds() {

@@ -71,6 +71,11 @@ fn check_handover_beside_long_step(busy_node: NodeId, idle_node: NodeId) {
     );
 }
 
+// known issue: Other defects
+// trigger: Every node is throttled, and one commits a delivery of 120,000 writes
+// effect: Another shard's leadership is [handed to that busy
+//   node](journal/bugs/large-commit-failovers.md), so that shard waits or has an election.
+// avoid: Divide large writes between deliveries.
 #[test]
 #[should_panic(expected = "with busy_node=3")]
 fn expected_failure_of_handover_beside_a_node_in_a_long_step() {

@@ -140,6 +140,12 @@ fn duplicate_settlement_is_a_second_resolver() {
     assert!(matches!(&mismatches[..], [text] if text.ends_with("=2")), "{mismatches:?}");
 }
 
+// known issue: Other defects
+// trigger: Another bug gives a session's unnamed promise a second resolver, and a `null` outcome is
+//   in transit to it
+// effect: `recount` takes that outcome for an early receipt, and [reports no
+//   mismatch](journal/bugs/recount-misreads-receipt.md).
+// avoid: No such bug is known.
 #[test]
 #[should_panic(expected = "a duplicate null settlement has mismatches=[]")]
 fn expected_failure_of_duplicate_null_settlement_as_a_second_resolver() {

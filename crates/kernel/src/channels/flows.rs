@@ -3,7 +3,7 @@
 //! An item enters the channel at once if its flow has room in a [window](super::window) and no
 //! backlog. Otherwise it waits in the flow's durable queue, where it keeps its local counts. That is
 //! equivalent to being sent later, so only the order within a flow matters. A queue waits for
-//! acknowledgements alone, never for a component, so it cannot deadlock. See `journal/flows.md`.
+//! acknowledgements alone, never for a component, so it cannot deadlock. See `journal/design/flows.md`.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! The one rule that refuses a client's call, and the measurements that it needs.
-//! All of this state is volatile. See `journal/admission.md`.
+//! All of this state is volatile. See `journal/design/admission.md`.
 
 use std::time::Duration;
 

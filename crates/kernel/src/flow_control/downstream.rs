@@ -3,7 +3,7 @@
 //! A component's message is never refused. If admission would have refused it, its sender's shard
 //! gets a *level*: calls of that method are refused until the queue is short again. That shard learns
 //! which methods send such calls. It refuses clients' calls of those, and answers components' calls
-//! of them with a level of its own. All of this state is volatile. See `journal/admission.md`.
+//! of them with a level of its own. All of this state is volatile. See `journal/design/admission.md`.
 
 use std::time::Duration;
 

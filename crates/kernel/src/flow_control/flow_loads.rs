@@ -1,6 +1,6 @@
 //! Measures the flow queues for each peer like one inbox, whose lanes are the flows. A single flow
 //! says too little: among thousands, each is short and empties in its turn, however long it waits.
-//! All of this state is volatile. See `journal/admission.md`.
+//! All of this state is volatile. See `journal/design/admission.md`.
 
 use std::time::Duration;
 

@@ -4,7 +4,7 @@
 //! an inbox also writes and later deletes its message, promise and pending result, which triples its
 //! cost. So each request waits for a turn of its *owner*, normally its target, and the sessions
 //! that call one target take turns. A waiting request is unacknowledged, so losing it is safe.
-//! See `journal/ingress-queue.md`.
+//! See `journal/design/ingress-queue.md`.
 
 use std::collections::VecDeque;
 

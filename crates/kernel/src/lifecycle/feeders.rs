@@ -1,7 +1,7 @@
 //! Lets the tasks that fill inboxes with rejections and retries wait for their deliveries.
 //!
 //! Queuing an event takes a fraction of the time of delivering it, so a fair share would queue them
-//! far ahead. They would then be logged, stored and read back. See `journal/storm-batching.md`.
+//! far ahead. They would then be logged, stored and read back. See `journal/design/storm-batching.md`.
 
 use crate::{
     Kernel,

@@ -3,7 +3,7 @@
 //! Each rejection takes a slot of a window, and each served retry frees one. So waiters are told as
 //! fast as the component can serve them, whatever its speed and its load. A waiter need not retry,
 //! and its shard may be unreachable, so a periodic recount frees the slots of the retries that have
-//! not arrived. See `journal/storm-batching.md`.
+//! not arrived. See `journal/design/storm-batching.md`.
 
 use rustc_hash::FxHashMap;
 use vatwork_types::MonotonicTime;

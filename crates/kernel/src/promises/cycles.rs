@@ -7,7 +7,7 @@
 //! Probes travel along these edges, between the promises' records. A probe that reaches an unsettled
 //! promise twice has found a cycle. Where two probes meet only one continues, by the rule of Higham
 //! and Przytycka's ring election, which keeps a chain from being traversed once for each of its
-//! links. See `journal/promise-cycles.md`.
+//! links. See `journal/design/promise-cycles.md`.
 
 use std::cmp::Ordering;
 

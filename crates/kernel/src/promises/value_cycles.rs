@@ -6,7 +6,7 @@
 //! and a second visit finds that no count has changed, they are garbage.
 //!
 //! Only a settlement can close a cycle, so a search starts there. It marks the members, each of which
-//! starts another when its last outside count ends. See `journal/promise-cycles.md`.
+//! starts another when its last outside count ends. See `journal/design/promise-cycles.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

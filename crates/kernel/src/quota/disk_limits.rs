@@ -4,7 +4,7 @@
 //! first, and however many do, they leave space for the smaller ones. No sum over components or
 //! shards is needed. A delivery that exceeds only this lowered quota waits instead of trapping, so
 //! a shortage of space changes no outcome, except as in [`Kernel::get_start_quota`]. The disks of a
-//! minority only slow growth, because the shard would survive their loss. See `journal/disk-limits.md`.
+//! minority only slow growth, because the shard would survive their loss. See `journal/design/disk-limits.md`.
 
 mod quotas;
 

@@ -3,7 +3,7 @@
 //!
 //! The shard that stores such rows keeps their exact total for each component. Only whole units of
 //! that total are added to the component's usage, through the channel if it is in another shard, so
-//! a short queue causes no write and no traffic. See `journal/storage-quota.md`.
+//! a short queue causes no write and no traffic. See `journal/design/storage-quota.md`.
 
 pub mod disk_limits;
 

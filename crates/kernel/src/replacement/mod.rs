@@ -6,7 +6,7 @@
 //!
 //! The rows follow from a consistent cut of the survivors. They stay valid after the cut, because a
 //! lost shard sends nothing, and whatever the survivors send it later waits in their outboxes.
-//! See `journal/lost-shards.md`.
+//! See `journal/design/lost-shards.md`.
 
 mod keys;
 mod losses;

@@ -3,7 +3,7 @@
 //! All work is done in the steps of [tasks](Task). Each step is charged its time and its bytes, and
 //! the charges are shared fairly at three levels: between the [classes](WorkClass), between the
 //! owners of a class [by their ancestry](FairTree), and between the senders of one inbox.
-//! See `docs/scheduling.md` and `journal/scheduler.md`.
+//! See `docs/scheduling.md` and `journal/design/scheduler.md`.
 
 mod bulk_window;
 mod fair_tree;

@@ -1,5 +1,5 @@
 //! Remembers an expired idempotency key for as long as a request that was made before its expiry
-//! can arrive. See `journal/repeat-after-key-expiry.md`.
+//! can arrive. See `journal/bugs/repeat-after-key-expiry.md`.
 
 use std::time::Duration;
 

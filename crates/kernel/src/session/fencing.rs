@@ -1,5 +1,5 @@
 //! Keeps a session's previous process from acting once another has taken over.
-//! See `journal/session-fencing.md`.
+//! See `journal/design/session-fencing.md`.
 
 use vatwork_types::{
     NodeId, ProcessId,

@@ -1,4 +1,4 @@
-//! Orders the sequential messages of different sessions. See `journal/sequential-requests.md`.
+//! Orders the sequential messages of different sessions. See `journal/design/sequential-requests.md`.
 //!
 //! A call is answered after its delivery, so only a one-way message can be answered and then
 //! overtaken. Such messages share one lane of the target's inbox, and are answered once they are in

@@ -1,5 +1,5 @@
 //! Charges each session, and the client that opened it, for what it stores or makes others store.
-//! See `journal/session-quotas.md`.
+//! See `journal/design/session-quotas.md`.
 //!
 //! A session's usage is computed from counts that its rows keep anyway. Only a large result adds a
 //! write, and the client's account follows the usage in steps of [`ACCOUNT_STEP_BYTES`].

@@ -2,7 +2,7 @@
 //!
 //! All numbers below `Session::next_sequence` are admitted. A command that names its predecessor can
 //! be admitted ahead of earlier ones to other targets, and is then marked in a sparse bitmap until
-//! `next_sequence` reaches it. See `journal/admission.md`.
+//! `next_sequence` reaches it. See `journal/design/admission.md`.
 
 use vatwork_abi::NameKind;
 use vatwork_types::{

@@ -2,7 +2,7 @@
 //!
 //! A kernel may use whatever the others leave. While the total exceeds the budget, kernels above an
 //! equal share evict from their largest tables. Eviction changes no result, and kernels that share a
-//! thread see the counters deterministically. See `journal/cache-budget.md`.
+//! thread see the counters deterministically. See `journal/design/cache-budget.md`.
 
 use std::sync::{
     Arc,

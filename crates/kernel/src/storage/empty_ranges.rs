@@ -1,7 +1,7 @@
 //! Key ranges of collections in which a scan found a long run of deleted rows and no live one.
 //!
 //! Later scans skip them, so a collection that is consumed from its front does not cross the same
-//! deleted rows again. They are only a cache. See `journal/bounded-scans.md`.
+//! deleted rows again. They are only a cache. See `journal/design/bounded-scans.md`.
 
 use std::{collections::BTreeMap, ops::Bound};
 

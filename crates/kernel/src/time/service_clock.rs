@@ -3,7 +3,7 @@
 //! Every delay is measured in it, so no wall clock affects one. A new leader continues from the
 //! stored value. The service time can therefore fall behind at a failover, but it never jumps ahead.
 //! A stall of the leader's thread, as in a paused process, counts as time without a leader.
-//! See `journal/timers.md`.
+//! See `journal/design/timers.md`.
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 //!
 //! A commit is atomic, and every later one of the shard waits for its replication. Spilled bodies are
 //! ordinary writes of the component's steps instead, which the scheduler paces, and the commit only
-//! names them. The delivery stays parked meanwhile, as if it had yielded. See `journal/shared-values.md`.
+//! names them. The delivery stays parked meanwhile, as if it had yielded. See `journal/design/shared-values.md`.
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;

@@ -2,7 +2,7 @@
 //!
 //! Each descendant stores its ancestors, so every decision about it is local to its shard, whether
 //! or not they still run. A component that a session spawned is a *root*, and has no such row.
-//! See `journal/spawn-trees.md`.
+//! See `journal/design/spawn-trees.md`.
 //!
 //! | Module | Job |
 //! |---|---|

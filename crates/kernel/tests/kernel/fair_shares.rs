@@ -97,6 +97,10 @@ fn writer_waits_for_its_commits_while_a_bystander_is_served() {
     assert!(request_ids.iter().all(|request_id| client.find_final_response(*request_id).is_some()));
 }
 
+// known issue: Other defects
+// trigger: A `Cleanup::Manual` session or a client of release 0.1 calls an overloaded component
+// effect: Its calls to other components [wait too](journal/bugs/loosened-tests.md).
+// avoid: Use a session for each target.
 #[test]
 #[should_panic(expected = "the bystander's call waits")]
 fn expected_failure_of_bystander_behind_writer_without_predecessors() {

@@ -361,6 +361,11 @@ fn termination_is_answered_only_once_every_shard_has_ended_its_members() {
     terminate_tree(&mut client, root.admin);
 }
 
+// known issue: Other defects
+// trigger: `terminate --tree` or `Admin.terminate_tree`
+// effect: Every shard [keeps a row](journal/bugs/terminated-tree-records.md) for ever, which no
+//   quota counts.
+// avoid: Use `terminate` for a component without descendants.
 #[test]
 #[should_panic(expected = "leaked terminated_trees=Some(3)")]
 fn expected_failure_of_terminated_tree_leaving_only_exit_records() {

@@ -1,5 +1,5 @@
 //! Shares machine code, so that a cluster compiles each module once, away from its callers. See
-//! `journal/shared-compilation.md`.
+//! `journal/design/shared-compilation.md`.
 //!
 //! Each request has its own mutually authenticated connection to a peer port, and its own threads
 //! at both ends, so no packet waits behind a transfer. After any failure, the requester compiles.

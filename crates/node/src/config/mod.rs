@@ -155,7 +155,7 @@ pub fn count_available_cores() -> NonZeroU16 {
 }
 
 /// Leaves one core for the log writer, compactions and the operating system's network processing.
-/// With one worker, a large commit would delay the heartbeats: `journal/large-commit-failovers.md`.
+/// With one worker, a large commit would delay the heartbeats: `journal/bugs/large-commit-failovers.md`.
 fn choose_worker_count(core_count: NonZeroU16) -> NonZeroU8 {
     NonZeroU8::new((core_count.get() - 1).clamp(2, MAX_DEFAULT_WORKER_COUNT) as u8)
         .expect("the count is at least 2")

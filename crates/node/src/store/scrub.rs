@@ -1,5 +1,5 @@
 //! The thread that reads everything in the data directory in passes, so that damage is repaired
-//! while the other replicas are still intact. See `journal/scrub-and-repair.md`.
+//! while the other replicas are still intact. See `journal/design/scrub-and-repair.md`.
 
 use std::{
     fs,

@@ -2,7 +2,7 @@
 //! when its node is starved.
 //!
 //! A successor that has the whole log can still be slow to serve, for example until it has compiled
-//! its modules. The host reports such a node as ineligible. See `journal/replica-moves.md`.
+//! its modules. The host reports such a node as ineligible. See `journal/design/replica-moves.md`.
 
 use std::cmp::Reverse;
 

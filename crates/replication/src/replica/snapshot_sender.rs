@@ -21,7 +21,7 @@ const CHUNK_TIMEOUT_FACTOR: u32 = 3;
 /// A transfer is abandoned after this many consecutive timeouts.
 const MAX_TIMEOUT_COUNT: u32 = 8;
 /// A receiver spends about a core on writing, flushing and compacting at the full rate, which delays
-/// its own shards. A snapshot that is not urgent gets this fraction: `journal/replica-moves.md`.
+/// its own shards. A snapshot that is not urgent gets this fraction: `journal/design/replica-moves.md`.
 const BACKGROUND_RATE_DIVISOR: u64 = 4;
 /// A snapshot is urgent once the entries after it fill this fraction of `max_retained_bytes`.
 const URGENT_RETENTION_DIVISOR: u64 = 8;

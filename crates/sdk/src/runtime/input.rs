@@ -1,7 +1,7 @@
 //! Decodes the kernel's envelopes, which are a subset of postcard.
 //!
 //! The kernel is trusted, so malformed input traps and the error type has no values. The compiler then
-//! removes the error paths that are most of the library's decoder. See `journal/delivery-cost.md`.
+//! removes the error paths that are most of the library's decoder. See `journal/design/delivery-cost.md`.
 
 use serde::de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Visitor};
 use vatwork_abi::NoError;

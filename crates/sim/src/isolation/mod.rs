@@ -1,5 +1,5 @@
 //! Checks that a component's offence neither refuses nor delays the calls that do not depend on it.
-//! See `docs/simulation.md` and `journal/isolation-simulation.md`.
+//! See `docs/simulation.md` and `journal/design/isolation-simulation.md`.
 
 mod bystanders;
 mod guest;

@@ -2,7 +2,7 @@
 //!
 //! Most rows (results, promises, queued events, outbox segments) are deleted or overwritten within
 //! milliseconds, and so never leave the buffer. A full buffer is sealed, and a background thread
-//! applies it to the store as one atomic write. See `journal/state-write-buffer.md`.
+//! applies it to the store as one atomic write. See `journal/design/state-write-buffer.md`.
 
 mod snapshot;
 

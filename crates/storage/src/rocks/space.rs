@@ -2,7 +2,7 @@
 //!
 //! RocksDB frees deleted rows only in compactions, which new writes trigger. The end of a burst would
 //! therefore free nothing, and neither would terminating a component on a disk so full that none may
-//! grow. See `journal/disk-limits.md` and `journal/shared-values.md`.
+//! grow. See `journal/design/disk-limits.md` and `journal/design/shared-values.md`.
 
 use std::{
     io,

@@ -1,6 +1,6 @@
 //! The production [`LogStore`]: segment files that are written with zeros in advance, overwritten,
 //! and reused. A sync then changes no file system metadata, which makes it several times cheaper
-//! than the sync of an append. See `journal/segmented-log.md`.
+//! than the sync of an append. See `journal/design/segmented-log.md`.
 
 mod frame;
 mod index;

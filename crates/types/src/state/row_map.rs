@@ -1,7 +1,7 @@
 //! A map from row keys that stores all keys and values in one arena.
 //!
 //! A write appends to the arena and adds 4 bytes to a hash table, so it allocates nothing and touches
-//! few cache lines. See `journal/row-pipeline.md`.
+//! few cache lines. See `journal/design/row-pipeline.md`.
 
 use std::hash::BuildHasher;
 

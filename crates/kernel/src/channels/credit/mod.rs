@@ -6,7 +6,7 @@
 //!
 //! No credit is stored or transferred: it is derived from queue lengths. A peer reports the
 //! [`QueueSize`] of a long lane, the sender repeats a query while it needs it, and a report expires. A
-//! sink also allows a slow overdraft, so no wait can deadlock. See `journal/flows.md`.
+//! sink also allows a slow overdraft, so no wait can deadlock. See `journal/design/flows.md`.
 
 mod account;
 mod wait_chain;

@@ -2,7 +2,7 @@
 //!
 //! A *shared* value has an empty body and one more slot, the last, which holds a [`BodyId`]. That slot
 //! is counted like any other. It is replaced by the bytes before a guest, a client or a service sees
-//! the value, and sizes and charges are those of the original. See `journal/shared-values.md`.
+//! the value, and sizes and charges are those of the original. See `journal/design/shared-values.md`.
 
 pub mod records;
 pub mod transfer;

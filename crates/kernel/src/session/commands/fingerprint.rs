@@ -1,7 +1,7 @@
 //! Identifies the command of a stored result, and for a key also the submission that stored it.
 //!
 //! A fingerprint detects a client's mistake. A constructed collision only returns that session's
-//! own result. See `journal/idempotency-keys.md`.
+//! own result. See `journal/design/idempotency-keys.md`.
 
 use vatwork_types::{
     TraceId,

@@ -145,6 +145,13 @@ fn pending_calls_cannot_settle_far_past_the_quota_in_the_reserve_of_the_disks() 
     assert!(sum_bytes(&mut client) < 3 * QUOTA_BYTES);
 }
 
+// known issue: Lost data and wrong answers
+// trigger: A client passes twice its quota with calls pending, and stores more than the available
+//   space of one of the shard's disks
+// effect: Further outcomes above 256 bytes are [not
+//   stored](journal/bugs/outcomes-above-the-quota.md). A repeat, a caller that was disconnected, or
+//   one whose result has references gets `ResolverDropped`, which means unknown.
+// avoid: Act on `VatworkDiskFilling`.
 #[test]
 #[should_panic(expected = "an outcome was dropped")]
 fn expected_failure_of_outcomes_far_past_the_quota_on_full_disks() {
@@ -193,6 +200,11 @@ fn waiting_numbered_call_far_past_the_quota_gets_an_unknown_outcome_if_a_disk_is
     assert!(sum_bytes(&mut client) < 3 * QUOTA_BYTES);
 }
 
+// known issue: Lost data and wrong answers
+// trigger: A client has many calls pending whose results are large
+// effect: Their outcomes can [exceed `client_quota_mib`](journal/bugs/outcomes-above-the-quota.md)
+//   by far, and take half of a disk's available space in each shard.
+// avoid: Discard results, or run `session close --discard-keys`.
 #[test]
 #[should_panic(expected = "the outcomes exceed 3 quotas")]
 fn expected_failure_of_quota_bounding_the_outcomes_of_pending_calls() {

@@ -197,6 +197,10 @@ fn cycle_that_must_grow_before_it_shrinks_does_not_wait_for_the_overdraft() {
     check_growing_cycle(60_000);
 }
 
+// known issue: Other defects
+// trigger: A finite cycle of components must grow past its credit
+// effect: It [advances slowly](journal/bugs/cycle-credit.md).
+// avoid: Bound the messages in flight.
 #[test]
 #[should_panic(expected = "round_count=")]
 fn expected_failure_of_growing_cycle_within_2000_rounds() {
