@@ -229,6 +229,7 @@ macro_rules! test_releases {
     ($($name:ident),+) => {
         test_releases!(v1, V1: $($name),+);
         test_releases!(v2, V2: $($name),+);
+        test_releases!(v3, V3: $($name),+);
     };
     ($module:ident, $version:ident: $($name:ident),+) => {
         mod $module {$(

@@ -16,13 +16,13 @@ const CONVERSIONS: &[Conversion] = &[
         Table::AuditRecords as u8,
         v1_tokens::add_token_history,
     ),
-    Conversion::from_values(FormatVersion::V3, Table::MapElements as u8, raise_cluster_version),
     Conversion::from_rows(
         FormatVersion::V3,
         Table::AuditRecords as u8,
         name_history::convert_audit_record,
     ),
     Conversion::from_values(FormatVersion::V3, Table::Rollouts as u8, append_accepted_loss_count),
+    Conversion::from_values(FormatVersion::V4, Table::MapElements as u8, raise_cluster_version),
 ];
 
 /// The field is the last of the row, and postcard encodes 0 as one byte.
@@ -30,12 +30,12 @@ fn append_accepted_loss_count(value: &[u8]) -> Vec<u8> {
     [value, &[0]].concat()
 }
 
-/// Versions 2 and 3 have no common build, so a held cluster version rises too.
+/// No build runs at both version 4 and an earlier one, so a held cluster version rises too.
 fn raise_cluster_version(value: &[u8]) -> Vec<u8> {
     let Ok(MapChange::Format { is_held, .. }) = postcard::from_bytes(value) else {
         return value.to_vec();
     };
-    let change = MapChange::Format { version: FormatVersion::V3, is_held };
+    let change = MapChange::Format { version: FormatVersion::V4, is_held };
     postcard::to_stdvec(&change).expect("a map change is serializable")
 }
 
@@ -47,12 +47,14 @@ mod tests {
     use crate::{decode_map_rows, encode_map_rows};
 
     #[test]
-    fn held_cluster_version_2_rises() {
-        let mut map = ClusterMap::default();
-        (map.format.version, map.format.is_held) = (FormatVersion::V2, true);
-        let mut rows = encode_map_rows(&map);
-        rows.insert(CONTROL_FORMAT.version_key.to_vec(), vec![FormatVersion::V2.0]);
-        let format = decode_map_rows(rows).unwrap().format;
-        assert_eq!((format.version, format.is_held), (FormatVersion::V3, true));
+    fn held_cluster_version_of_an_earlier_release_rises() {
+        for version in [FormatVersion::V2, FormatVersion::V3] {
+            let mut map = ClusterMap::default();
+            (map.format.version, map.format.is_held) = (version, true);
+            let mut rows = encode_map_rows(&map);
+            rows.insert(CONTROL_FORMAT.version_key.to_vec(), vec![version.0]);
+            let format = decode_map_rows(rows).unwrap().format;
+            assert_eq!((format.version, format.is_held), (FormatVersion::V4, true));
+        }
     }
 }

@@ -26,13 +26,14 @@ impl FormatVersion {
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
+    pub const V4: Self = Self(4);
 
     /// The version that this build's types encode.
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
     /// The oldest version that this build can write and speak.
-    pub const OLDEST_WRITABLE: Self = Self::V3;
+    pub const OLDEST_WRITABLE: Self = Self::V4;
     /// The pins up to this version are frozen.
-    pub const LAST_RELEASED: Self = Self::V2;
+    pub const LAST_RELEASED: Self = Self::V3;
 
     pub fn is_readable(self) -> bool {
         (Self::V1..=Self::CURRENT).contains(&self)
