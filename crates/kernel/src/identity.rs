@@ -4,9 +4,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, NameKind, Outcome, Rejection, Value};
-use vatwork_types::{ComponentId, Epoch, SessionId, ShardId, TokenId, TraceId};
+use vatwork_types::{ComponentId, Epoch, ShardId, TokenId, TraceId};
 
 use crate::{
+    location::get_location,
     names::get_root_name,
     references::bodies::{BodyId, find_body},
 };
@@ -22,26 +23,6 @@ pub struct HolderId {
 impl HolderId {
     /// The pseudo-component that keeps the dead letters that belong to no component.
     pub const KERNEL: Self = Self { is_session: false, epoch: 0, counter: 0 };
-
-    pub fn to_component(self, shard: ShardId) -> ComponentId {
-        ComponentId { shard, epoch: Epoch(self.epoch), counter: self.counter }
-    }
-
-    pub fn to_session(self, shard: ShardId) -> SessionId {
-        SessionId { shard, epoch: Epoch(self.epoch), counter: self.counter }
-    }
-}
-
-impl From<ComponentId> for HolderId {
-    fn from(component: ComponentId) -> Self {
-        Self { is_session: false, epoch: component.epoch.0, counter: component.counter }
-    }
-}
-
-impl From<SessionId> for HolderId {
-    fn from(session: SessionId) -> Self {
-        Self { is_session: true, epoch: session.epoch.0, counter: session.counter }
-    }
 }
 
 /// A component or session of any shard. Messages are ordered per sender.
@@ -51,17 +32,11 @@ pub struct Sender {
     pub holder: HolderId,
 }
 
-impl From<ComponentId> for Sender {
-    fn from(component: ComponentId) -> Self {
-        Self { shard: component.shard, holder: component.into() }
-    }
-}
-
 impl fmt::Display for Sender {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.holder.is_session {
             true => self.holder.to_session(self.shard).fmt(formatter),
-            false => self.holder.to_component(self.shard).fmt(formatter),
+            false => self.to_component().fmt(formatter),
         }
     }
 }
@@ -211,7 +186,7 @@ const _: () = assert!(size_of::<Identity>() == 64);
 
 impl Identity {
     pub fn from_root(owner: ComponentId) -> Self {
-        Self::Object(ObjectId { owner, name: get_root_name(owner.into()) })
+        Self::Object(ObjectId { owner, name: get_root_name(HolderId::from_hosted(owner)) })
     }
 
     pub fn get_name_kind(&self) -> NameKind {
@@ -238,9 +213,7 @@ impl Identity {
 
     /// The shard that has the authoritative row of this object or promise.
     pub fn get_shard(&self) -> Option<ShardId> {
-        self.as_promise()
-            .map(|promise| promise.shard)
-            .or(self.get_component().map(|owner| owner.shard))
+        self.as_promise().map(|promise| promise.shard).or(self.get_component().map(get_location))
     }
 
     pub fn as_resolver(&self) -> Option<Resolver> {

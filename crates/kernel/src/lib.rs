@@ -4,7 +4,7 @@
 //! | Modules | Job |
 //! |---|---|
 //! | `storage` | The schema, and a typed write-back cache over the replicated state. |
-//! | `identity`, `names` | System-wide identities and local names. |
+//! | `identity`, `location`, `names` | System-wide identities, the shards that host them, and local names. |
 //! | `references` | Reference tables, reference counts and garbage collection. |
 //! | `channels` | Exactly-once transfer between shards. |
 //! | `promises` | Settlement, continuations and cycle detection. |
@@ -34,6 +34,7 @@ mod inspect;
 mod kernel;
 mod layouts;
 mod lifecycle;
+mod location;
 mod names;
 mod promises;
 mod quota;

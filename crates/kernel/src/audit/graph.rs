@@ -13,6 +13,7 @@ use vatwork_types::ShardId;
 use super::Sorter;
 use crate::{
     identity::{Identity, ObjectId, PromiseId, Sender},
+    location::get_location,
     references::{bodies::BodyId, is_counted, table::is_name_counted},
     storage::{KeyPart, encode_into},
 };
@@ -124,8 +125,12 @@ impl ReferenceGraph {
     pub fn add_identity_edge(&mut self, source: Option<Node>, shard: ShardId, identity: Identity) {
         let target = match identity {
             Identity::Resolver(resolver) => return self.add_resolver(resolver.promise),
-            Identity::Object(object) if object.owner.shard == shard => {
-                return self.add_name_edge(source, object.owner.into(), object.name);
+            Identity::Object(object) if get_location(object.owner) == shard => {
+                return self.add_name_edge(
+                    source,
+                    Sender::from_component(object.owner),
+                    object.name,
+                );
             }
             Identity::Object(object) if is_counted(&identity) => Node::RemoteObject(shard, object),
             Identity::Promise(promise) => Node::Promise(shard, promise),

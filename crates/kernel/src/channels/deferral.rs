@@ -111,7 +111,7 @@ fn pop_element<K: Eq + std::hash::Hash, T>(
 }
 
 fn find_target(item: &Item) -> Option<HolderId> {
-    item.get_message()?.target.get_component().map(HolderId::from)
+    item.get_message()?.target.get_component().map(HolderId::from_hosted)
 }
 
 /// How many rejections of the kinds that a sweep sends `item` holds.

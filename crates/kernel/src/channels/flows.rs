@@ -61,8 +61,9 @@ impl Flow {
     /// The flow of a `message` that is routed to `peer`.
     pub fn from_message(peer: ShardId, message: &Message) -> Self {
         let target = message.target.get_component();
-        let destination =
-            target.map_or(Destination::Spawner, |target| Destination::Component(target.into()));
+        let destination = target.map_or(Destination::Spawner, |target| {
+            Destination::Component(HolderId::from_hosted(target))
+        });
         Self { sender: message.sender.holder, peer, destination }
     }
 
@@ -185,7 +186,11 @@ impl Kernel {
             return Some(None);
         }
         let sender = Sender { shard: self.shard, holder: flow.sender };
-        let root = self.store.get_owners(flow.sender).first().map_or(sender, |&root| root.into());
+        let root = self
+            .store
+            .get_owners(flow.sender)
+            .first()
+            .map_or(sender, |&root| Sender::from_component(root));
         let share = Share { flow: (flow.sender, flow.destination), root };
         window.has_room(capacity_bytes, share, byte_count).then_some(Some(share))
     }

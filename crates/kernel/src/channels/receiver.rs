@@ -42,7 +42,7 @@ impl Kernel {
             self.channels.restart_transmission(peer);
         }
         for (key, level) in frame.signals.levels {
-            if key.0.component.shard == peer {
+            if self.get_location(key.0.component) == peer {
                 self.downstream.set_level(key, level, self.now.monotonic);
             }
         }

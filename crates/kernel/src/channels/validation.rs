@@ -15,7 +15,7 @@ use crate::{
     Kernel,
     channels::frame::Item,
     delivery::routing::create_failure,
-    identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender, iter_outcome_slots},
+    identity::{HolderId, Identity, Message, ObjectId, PromiseId, iter_outcome_slots},
     names::{get_root_name, has_ended, is_root},
     quota::get_reported_bytes,
     references::is_counted,
@@ -107,7 +107,7 @@ impl Kernel {
     }
 
     fn validate_component(&mut self, component: ComponentId) -> Result<(), String> {
-        let has_row = self.store.find_component(component.into()).is_some();
+        let has_row = self.store.find_component(HolderId::from_hosted(component)).is_some();
         require_condition(has_row || self.is_lost_component(component), || {
             format!("component={component} does not exist")
         })
@@ -120,8 +120,8 @@ impl Kernel {
                 promise.is_monitor || self.store.get(PromiseKey(promise)).is_some()
             }
             Identity::Resolver(resolver) => !resolver.promise.is_monitor,
-            Identity::Proof(component) if component.shard == self.shard => {
-                match self.store.find_component(component.into()) {
+            Identity::Proof(component) if let Some(holder) = self.find_local_holder(component) => {
+                match self.store.find_component(holder) {
                     Some(row) => matches!(row.status, Status::Terminated { has_proof: true, .. }),
                     None => self.is_lost_component(component),
                 }
@@ -135,17 +135,18 @@ impl Kernel {
     fn validate_object(&mut self, ObjectId { owner, name }: ObjectId) -> Result<(), String> {
         check_name_kind(name, &[NameKind::Object])?;
         let exists = if is_root(name) {
-            name == get_root_name(owner.into())
-        } else if owner.shard != self.shard {
-            true
-        } else if let Some(incarnation) = self.store.get_live_incarnation(owner.into()) {
+            name == get_root_name(HolderId::from_hosted(owner))
+        } else if let Some(holder) = self.find_local_holder(owner) {
+            let Some(incarnation) = self.store.get_live_incarnation(holder) else {
+                return self.validate_component(owner);
+            };
             has_ended(name, incarnation)
                 || self
                     .store
-                    .get(EntryKey(owner.into(), name))
+                    .get(EntryKey(holder, name))
                     .is_some_and(|entry| matches!(entry.referent, Referent::Object(_)))
         } else {
-            return self.validate_component(owner);
+            true
         };
         require_condition(exists, || format!("component={owner} has no object with name={name}"))
     }
@@ -155,14 +156,13 @@ impl Kernel {
         check_value_size(&message.arguments)?;
         match message.target {
             Identity::Object(ObjectId { owner, .. }) | Identity::Admin(owner) => {
-                self.validate_shard(owner.shard)?;
+                self.validate_shard(self.get_location(owner))?;
             }
             Identity::Spawner => {}
             target => return Err(format!("{target:?} cannot receive a message")),
         }
-        let Sender { shard, holder } = message.sender;
-        if shard == self.shard && !holder.is_session {
-            self.validate_component(holder.to_component(shard))?;
+        if let Some(holder) = self.find_local_component(message.sender) {
+            self.validate_component(self.get_component_id(holder))?;
         }
         let reply = message.reply.map(Identity::Resolver);
         reply.into_iter().chain([message.target]).try_for_each(|slot| self.validate_identity(slot))
@@ -170,9 +170,9 @@ impl Kernel {
 
     /// Other shards cannot withdraw what this shard has charged.
     fn validate_charge(&mut self, holder: HolderId, delta_bytes: i64) -> Result<(), String> {
-        let sender = Sender { shard: self.shard, holder };
+        let sender = self.get_sender(holder);
         if !holder.is_session {
-            self.validate_component(holder.to_component(self.shard))?;
+            self.validate_component(self.get_component_id(holder))?;
         }
         let own_bytes = self.store.get(ChargeKey(sender)).copied().unwrap_or(0);
         let bytes = (self.store.get_usage(holder).queued_bytes as i64).saturating_add(delta_bytes);

@@ -98,7 +98,7 @@ impl Kernel {
             self.store.remove(FailedWatcherKey(component, watcher));
         }
         let letter = StoredDeadLetter { summary, event };
-        self.add_charge(get_dead_letter_charge(component.to_component(self.shard).into(), &letter));
+        self.add_charge(get_dead_letter_charge(self.get_sender(component), &letter));
         self.store.insert(DeadLetterKey(component, sequence), letter);
     }
 
@@ -114,8 +114,8 @@ impl Kernel {
         requester: Sender,
         token: TokenId,
     ) -> Result<(), ServiceError> {
+        let own_id = self.get_component_id(component);
         let letter = self.store.get(DeadLetterKey(component, sequence));
-        let own_id = component.to_component(self.shard);
         let (is_recipient, parent) =
             match &letter.ok_or(ServiceError::UnknownDeadLetter { sequence })?.event {
                 Event::Message(message) if message.target == COMMITTED_TARGET => {
@@ -139,13 +139,15 @@ impl Kernel {
                 _ => (true, None),
             };
         // Only the shard of `parent` knows the ancestors, and a terminated component sends nothing.
-        if let Some(Sender { shard, holder }) = parent
-            && (shard != self.shard || self.store.get_live_incarnation(holder).is_none())
+        if let Some(parent) = parent
+            && self
+                .find_local_sender(parent)
+                .is_none_or(|holder| self.store.get_live_incarnation(holder).is_none())
         {
             let message = format!(
                 "parent={} has terminated or is in another shard, so the new component would be \
                  outside its tree: discard the dead letter, and have a component repeat the spawn",
-                holder.to_component(shard)
+                parent.to_component()
             );
             return Err(ServiceError::StartFailed { message });
         }
@@ -227,7 +229,7 @@ impl Kernel {
             self.store.remove(DeadLetterContextKey(component, sequence));
         }
         self.store.get_usage_mut(component).dead_letter_count -= 1;
-        let owner = component.to_component(self.shard).into();
+        let owner = self.get_sender(component);
         self.remove_charge(get_dead_letter_charge(owner, &letter));
         Ok(letter.event)
     }

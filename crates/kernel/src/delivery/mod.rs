@@ -89,7 +89,7 @@ impl Kernel {
         match row.status {
             Status::Running => {}
             Status::Terminated { has_proof: true, .. } => {
-                let proof = Identity::Proof(component.to_component(self.shard));
+                let proof = Identity::Proof(self.get_component_id(component));
                 return self.reject_event(component, lane, Reason::Terminated { proof }.into());
             }
             _ => return self.scheduler.block_lane(component, lane),
@@ -157,7 +157,7 @@ impl Kernel {
         version: Version,
     ) -> Transaction {
         let changes = self.executions.spare_changes.take().unwrap_or_default();
-        Transaction::new(component.to_component(self.shard), version, self.now.unix_us, changes)
+        Transaction::new(self.get_component_id(component), version, self.now.unix_us, changes)
     }
 
     pub(crate) fn open_scope<'a>(&'a mut self, transaction: &'a mut Transaction) -> Scope<'a> {

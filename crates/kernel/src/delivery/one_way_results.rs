@@ -54,7 +54,7 @@ impl Kernel {
             return;
         };
         // The termination of `component` ends its pending work, and is not a failure of the message.
-        let proof = Identity::Proof(component.to_component(self.shard));
+        let proof = Identity::Proof(self.get_component_id(component));
         if rejection.reason == (Reason::Terminated { proof }) {
             return;
         }
@@ -62,7 +62,7 @@ impl Kernel {
             "not kept: the message of sender={sender} ran, and its deferred result was rejected"
         ));
         // The sender may be a session that has ended, so `component` is charged for the letter.
-        let owner = Sender { shard: self.shard, holder: component };
+        let owner = self.get_sender(component);
         let message = Message::new(owner, COMMITTED_TARGET, method, arguments, trace);
         let reason = rejection.causes.last().unwrap_or(&rejection.reason);
         self.record_dead_letter(component, Event::Message(Box::new(message)), reason);

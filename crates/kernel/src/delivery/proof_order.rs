@@ -70,9 +70,7 @@ pub enum Prerequisite {
 /// The sender of `lane`, if it can be the decider of a result.
 fn find_sending_component(lane: Lane) -> Option<ComponentId> {
     match lane {
-        Lane::Messages(sender) if !sender.holder.is_session => {
-            Some(sender.holder.to_component(sender.shard))
-        }
+        Lane::Messages(sender) if !sender.holder.is_session => Some(sender.to_component()),
         _ => None,
     }
 }
@@ -123,7 +121,9 @@ impl Kernel {
         component: HolderId,
         proofs: &[ComponentId],
     ) -> Option<Lane> {
-        let mut lanes = proofs.iter().map(|sender| Lane::Messages((*sender).into()));
+        let mut lanes = proofs
+            .iter()
+            .map(|sender| Lane::Messages(crate::identity::Sender::from_component(*sender)));
         lanes.find(|lane| self.store.get(LaneKey(component, *lane)).is_some())
     }
 

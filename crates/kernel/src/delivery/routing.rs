@@ -63,9 +63,9 @@ impl Kernel {
             }
             Identity::Admin(component) if message.sender.holder.is_session => {
                 self.queue_admin_record(component, &message);
-                Ok(component.shard)
+                Ok(self.get_location(component))
             }
-            target => Ok(target.get_component().expect("target is an object").shard),
+            target => Ok(self.get_location(target.get_component().expect("target is an object"))),
         };
         match shard {
             Ok(shard) if shard == self.shard => self.receive_message(message),
@@ -89,7 +89,7 @@ impl Kernel {
             let ancestry = self.derive_ancestry(message.sender);
             return self.begin_spawn(message, ancestry);
         };
-        if self.store.find_component(component.into()).is_none() {
+        if self.store.find_component(HolderId::from_hosted(component)).is_none() {
             let rejection = self.reject_absent_component(component);
             return self.return_to_sender(message, rejection);
         }
@@ -97,14 +97,14 @@ impl Kernel {
         if !proofs.is_empty() {
             let is_admin_request = matches!(message.target, Identity::Admin(_));
             let successor = Successor::Proof { proofs: &proofs, is_admin_request };
-            self.release_delayed_results(component.into(), successor);
+            self.release_delayed_results(HolderId::from_hosted(component), successor);
         }
         let lane = match message.target {
             Identity::Admin(_) => Lane::Admin,
-            _ => self.select_message_lane(component.into(), &message),
+            _ => self.select_message_lane(HolderId::from_hosted(component), &message),
         };
         self.end_transit(&mut message);
-        self.push_event(component.into(), lane, Event::Message(message));
+        self.push_event(HolderId::from_hosted(component), lane, Event::Message(message));
     }
 
     /// Like [`Self::reject_message`], for a message that reached no component.
@@ -113,9 +113,7 @@ impl Kernel {
         message: Box<Message>,
         rejection: Rejection<Identity>,
     ) {
-        let sender = message.sender;
-        let is_local_component = sender.shard == self.shard && !sender.holder.is_session;
-        let component = if is_local_component { sender.holder } else { HolderId::KERNEL };
+        let component = self.find_local_component(message.sender).unwrap_or(HolderId::KERNEL);
         self.reject_message(component, message, rejection);
     }
 

@@ -12,7 +12,7 @@ use vatwork_types::{ComponentId, MonotonicTime};
 use crate::{
     Kernel,
     flow_control::{delayed_results::DelayedResults, pruning::Pruner},
-    identity::{HolderId, Message, PromiseId, RetryChain},
+    identity::{HolderId, Message, PromiseId, RetryChain, Sender},
     transaction::Transaction,
 };
 
@@ -104,7 +104,7 @@ impl Kernel {
             return;
         }
         let is_to_self = |message: &&Message| {
-            message.target.get_component().map(Into::into) == Some(message.sender)
+            message.target.get_component().map(Sender::from_component) == Some(message.sender)
         };
         let is_call = |message: &&Message| message.reply.is_some() || is_to_self(message);
         // A join continues the chains of all its calls in one delivery.

@@ -186,18 +186,18 @@ impl Kernel {
         };
         let endpoint = self.downstream.has_levels(now).then(|| get_endpoint(message)).flatten();
         let (mut state, level);
-        if target.shard == self.shard {
-            let lane = self.select_message_lane(target.into(), message);
-            let bounds = self.store.get(LaneKey(target.into(), lane));
+        if let Some(holder) = self.find_local_holder(target) {
+            let lane = self.select_message_lane(holder, message);
+            let bounds = self.store.get(LaneKey(holder, lane));
             let lane_length = bounds.map_or(0, |bounds| count_foreground_messages(lane, bounds));
-            state = self.admission.describe_queue(target.into(), lane_length);
+            state = self.admission.describe_queue(holder, lane_length);
             level = self
-                .find_shared_lane_level(target.into(), lane, message)
-                .or_else(|| self.downstream.find_fed_level(target.into(), endpoint?.method, now));
+                .find_shared_lane_level(holder, lane, message)
+                .or_else(|| self.downstream.find_fed_level(holder, endpoint?.method, now));
         } else {
             state = self.admission.describe_queue(session, 0);
             state.byte_count += self
-                .get_flow_backlog(Flow::from_message(target.shard, message))
+                .get_flow_backlog(Flow::from_message(self.get_location(target), message))
                 .map_or(0, |(byte_count, _)| byte_count);
             level =
                 endpoint.and_then(|endpoint| self.downstream.find_level(session, endpoint, now));
@@ -223,12 +223,14 @@ impl Kernel {
         message: &Message,
     ) {
         let (sender, now) = (message.sender, self.now.monotonic);
-        if message.retry.length > 0 || (sender.shard == self.shard && sender.holder.is_session) {
+        if message.retry.length > 0
+            || self.find_local_sender(sender).is_some_and(|holder| holder.is_session)
+        {
             return;
         }
         let credit_level = self.find_shared_lane_level(component, lane, message);
+        let target = Some(self.get_component_id(component));
         let find_level = |admission: &Admission, lane_length| {
-            let target = Some(component.to_component(self.shard));
             let state = QueueState { target, ..admission.describe_queue(component, lane_length) };
             admission.decide(&state).to_level()
         };
@@ -246,7 +248,7 @@ impl Kernel {
             [(Some(sender.holder), own_level.or(output_level)), (None, fed_level.or(common_level))]
         {
             match level {
-                Some(level) if sender.shard == self.shard => {
+                Some(level) if self.find_local_sender(sender).is_some() => {
                     self.downstream.set_level((endpoint, holder), level, now)
                 }
                 Some(level) => {
@@ -267,7 +269,7 @@ impl Kernel {
         let destination = Destination::Results(creator);
         let flow = Flow { sender: component, peer: promise.shard, destination };
         let delay = self.admission.flow_loads.predict_delay(flow)?;
-        self.find_flow_level(component.to_component(self.shard), delay)
+        self.find_flow_level(self.get_component_id(component), delay)
     }
 
     fn find_flow_level(&self, target: ComponentId, delay: Duration) -> Option<Level> {

@@ -21,7 +21,7 @@ use vatwork_types::{
 
 use crate::{
     Kernel,
-    identity::{HolderId, Sender},
+    identity::HolderId,
     names::get_lifetime,
     storage::{
         Key, KeyPart, KeyRange,
@@ -70,7 +70,7 @@ impl Kernel {
                 Report::Logs(page.into_iter().map(|(_, record)| record).collect())
             }
             Query::DeadLetters { component, after, limit } => {
-                let holder = match component.into() {
+                let holder = match HolderId::from_hosted(component) {
                     // This holder has no row until its first dead letter.
                     HolderId::KERNEL => HolderId::KERNEL,
                     _ => self.require_component(component)?,
@@ -100,8 +100,8 @@ impl Kernel {
         &mut self,
         component: ComponentId,
     ) -> Result<HolderId, RequestError> {
-        match self.store.find_component(component.into()) {
-            Some(_) if component.shard == self.shard => Ok(component.into()),
+        match self.find_local_holder(component) {
+            Some(holder) if self.store.find_component(holder).is_some() => Ok(holder),
             _ => Err(RequestError::NotFound { message: self.describe_absent_component(component) }),
         }
     }
@@ -120,7 +120,7 @@ impl Kernel {
     }
 
     fn list_components(&mut self, after: Option<ComponentId>, limit: u32) -> Vec<ComponentSummary> {
-        let mut after = after.map(|component| ComponentKey(component.into()));
+        let mut after = after.map(|component| ComponentKey(HolderId::from_hosted(component)));
         loop {
             let page = self.read_page((), after, limit);
             let Some((last_key, _)) = page.last() else { return Vec::new() };
@@ -130,7 +130,7 @@ impl Kernel {
                 .filter_map(|(key, row)| self.summarize_component(key.0, row))
                 .filter(|summary| {
                     summary.dead_letter_count > 0
-                        || HolderId::from(summary.component) != HolderId::KERNEL
+                        || HolderId::from_hosted(summary.component) != HolderId::KERNEL
                 })
                 .collect();
             if !summaries.is_empty() {
@@ -157,7 +157,7 @@ impl Kernel {
         Some(ComponentSummary {
             parent: ancestry.map(|ancestry| ancestry.parent),
             ancestors: ancestry.map_or(Vec::new(), |ancestry| ancestry.ancestors.to_vec()),
-            component: holder.to_component(self.shard),
+            component: self.get_component_id(holder),
             module: row.module,
             incarnation: row.incarnation,
             status,
@@ -280,8 +280,7 @@ impl Kernel {
         for (ImportNameKey(_, holder), _) in self.store.scan_page(&mut range, MAX_PAGE_LENGTH) {
             *reference_counts.entry(holder).or_default() += 1;
         }
-        let name_holder =
-            |(holder, count)| (Sender { shard: self.shard, holder }.to_string(), count);
+        let name_holder = |(holder, count)| (self.get_sender(holder).to_string(), count);
         TransientHolders {
             reference_counts: reference_counts.into_iter().map(name_holder).collect(),
             cursor: (!range.is_empty()).then_some(range.start),

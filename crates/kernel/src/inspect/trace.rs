@@ -37,7 +37,7 @@ impl Kernel {
             }
         }
         let events =
-            events.into_iter().map(|(holder, event)| (holder.to_component(self.shard), event));
+            events.into_iter().map(|(holder, event)| (self.get_component_id(holder), event));
         TracePage { events: events.collect(), cursor: search.is_page_full.then_some(search.cursor) }
     }
 }

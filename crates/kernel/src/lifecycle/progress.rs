@@ -63,7 +63,7 @@ impl Kernel {
         let row = self.store.get_component(component);
         let module = if record.failure.is_some() { row.module } else { record.module };
         Some(UpgradeProgress {
-            component: component.to_component(self.shard),
+            component: self.get_component_id(component),
             module_name: self.store.get(ManifestKey(module))?.name.clone(),
             record,
             total: total.unwrap_or(pending),

@@ -199,7 +199,7 @@ impl Kernel {
         let promises = Vec::from_iter(resolvers.iter().map(|(_, held)| held.resolver.promise));
         let Some(&PromiseId { shard, .. }) = promises.first() else { return };
         let page =
-            RejectionPage { component: holder.to_component(self.shard), incarnation, promises };
+            RejectionPage { component: self.get_component_id(holder), incarnation, promises };
         match shard == self.shard {
             true => self.apply_rejection_page(page),
             false => self.send_item(shard, Item::Rejections(Box::new(page))),
@@ -218,7 +218,7 @@ impl Kernel {
         if !held.is_durable && has_ended(name, self.store.get_component(holder).incarnation) {
             return self.send_rejection_page(holder, get_lifetime(name), &[(name, held)]);
         }
-        let proof = Identity::Proof(holder.to_component(self.shard));
+        let proof = Identity::Proof(self.get_component_id(holder));
         self.resolve_promise(held.resolver, Err(Reason::Terminated { proof }.into()));
     }
 }

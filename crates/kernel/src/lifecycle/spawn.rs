@@ -83,8 +83,8 @@ impl Kernel {
         request: &Message,
     ) -> Result<ShardId, Rejection<Identity>> {
         let placement = decode_spawn_request(request)?.placement;
-        if request.sender.shard == self.shard && !request.sender.holder.is_session {
-            self.store.get_usage_mut(request.sender.holder).spawn_count += 1;
+        if let Some(parent) = self.find_local_component(request.sender) {
+            self.store.get_usage_mut(parent).spawn_count += 1;
         }
         match placement {
             Placement::Any => Ok(self.directory.select_shard().unwrap_or(self.shard)),
@@ -164,9 +164,7 @@ impl Kernel {
             Some(component) if self.store.find_component(component).is_none() => {
                 SpawnStatus::Pending
             }
-            Some(component) => {
-                SpawnStatus::Committed(component.to_component(self.shard).to_string())
-            }
+            Some(component) => SpawnStatus::Committed(self.get_component_id(component).to_string()),
         })
     }
 

@@ -63,7 +63,7 @@ impl Kernel {
         component: HolderId,
         job: &mut Sweep,
     ) -> AcknowledgementStatus {
-        let sender = Sender { shard: self.shard, holder: component };
+        let sender = self.get_sender(component);
         if self.channels.barriers.has_component(component)
             || self.forwarding.get_first_promise(sender).is_some()
             || self.settlements.has_groups(component)
@@ -112,10 +112,7 @@ impl Kernel {
     /// Each barrier moves a message past at least one link that was resolved before the termination. One that has
     /// passed no more links than there were barriers has thus waited for a later resolution, and needs no further barrier.
     pub(crate) fn record_waiting_message(&mut self, message: &Message) {
-        let Sender { shard, holder } = message.sender;
-        if shard != self.shard || holder.is_session {
-            return;
-        }
+        let Some(holder) = self.find_local_component(message.sender) else { return };
         match self.store.find_component(holder).map(|row| &row.status) {
             None | Some(Status::Terminated { has_proof: true, .. }) => {}
             Some(Status::Terminated { has_proof: false, .. }) => {
@@ -149,7 +146,7 @@ impl Kernel {
         &mut self,
         sender: Sender,
     ) -> Result<(), Rejection<Identity>> {
-        if sender.shard != self.shard || sender.holder.is_session {
+        if self.find_local_component(sender).is_none() {
             return Ok(());
         }
         match self.store.get_component(sender.holder).status {
@@ -173,7 +170,7 @@ impl Kernel {
         }
         self.termination_barriers.0.remove(&holder);
         self.scheduler.wake_component(holder);
-        let component = holder.to_component(self.shard);
+        let component = self.get_component_id(holder);
         let proof = Value::from_slot(Identity::Proof(component));
         self.settle_promise(PromiseId::from_monitored(component), Ok(proof));
     }

@@ -177,7 +177,7 @@ impl Kernel {
     /// The answer to a successful spawn or upgrade, from the state before the switch.
     fn describe_start(&mut self, component: HolderId, plan: &StartPlan) -> Value<Identity> {
         let Some(row) = self.store.find_component(component) else {
-            let component = component.to_component(self.shard);
+            let component = self.get_component_id(component);
             let spawned = Spawned { root: create_index_slot(0), admin: create_index_slot(1) };
             return encode_result(
                 &spawned,

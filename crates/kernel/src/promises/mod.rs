@@ -76,10 +76,8 @@ impl Kernel {
     }
 
     fn get_monitor_outcome(&mut self, component: ComponentId) -> Option<Outcome<Identity>> {
-        if component.shard != self.shard {
-            return None;
-        }
-        let Some(row) = self.store.find_component(component.into()) else {
+        let holder = self.find_local_holder(component)?;
+        let Some(row) = self.store.find_component(holder) else {
             return Some(Err(self.reject_absent_component(component)));
         };
         matches!(row.status, Status::Terminated { has_proof: true, .. })

@@ -128,7 +128,7 @@ impl Kernel {
             let status = self.store.find_component(component).map(|row| &row.status);
             let has_proof =
                 matches!(status, None | Some(Status::Terminated { has_proof: true, .. }));
-            followers.add_relay((!has_proof).then(|| component.to_component(self.shard)))
+            followers.add_relay((!has_proof).then(|| self.get_component_id(component)))
         });
         self.send_origin(follower, Origin { decider, followers });
     }
@@ -142,10 +142,7 @@ impl Kernel {
         promise: PromiseId,
     ) {
         if promise.is_monitor {
-            self.send_origin(
-                follower,
-                Origin::from_decider(Sender { shard: self.shard, holder: component }),
-            );
+            self.send_origin(follower, Origin::from_decider(self.get_sender(component)));
         }
     }
 }

@@ -99,7 +99,7 @@ impl Kernel {
         let Referent::Resolver(held) = entry.referent else { return None };
         // Only for the component's own promise can a reason pass unwrapped without misleading a caller.
         let is_own = held.resolver.role == ResolverRole::Explicit
-            && held.resolver.get_creator() == component.to_component(self.shard).into();
+            && held.resolver.get_creator() == self.get_sender(component);
         let attempt = Attempt { result, resolver: held.resolver, resolver_name };
         (is_own && held.is_durable).then_some(attempt)
     }

@@ -16,7 +16,7 @@ use vatwork_abi::{Reason, Rejection};
 use super::pending_outcomes::{UNKNOWN_HOP_COUNT, WorkKey};
 use crate::{
     Kernel,
-    identity::{HolderId, Identity, PromiseId, Sender},
+    identity::{HolderId, Identity, PromiseId},
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         KeyRange,
@@ -280,7 +280,7 @@ impl Kernel {
         let Some(first) = self.settlements.queues.get(&task).and_then(VecDeque::front) else {
             return TaskState::Idle;
         };
-        let owner = Identity::Component(task.owner.to_component(self.shard));
+        let owner = Identity::Component(self.get_component_id(task.owner));
         let is_paced =
             find_upgraded_component(self.store.get_promise(first.promise)) == Some(owner);
         let max_count = match is_paced.then(|| self.get_rejection_credit(task.owner)) {
@@ -340,7 +340,7 @@ impl Kernel {
             return self.finish_group(promise);
         }
         self.settlements.running_origin = Some(origin);
-        let decider = Sender { shard: self.shard, holder: group.decider };
+        let decider = self.get_sender(group.decider);
         self.run_with_hop_count(hop_count, |kernel| {
             kernel.run_for_decider(decider, |kernel| match subscriber {
                 Some(subscriber) => kernel.notify_subscriber(promise, subscriber),

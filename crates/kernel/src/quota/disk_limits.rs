@@ -71,7 +71,7 @@ impl Kernel {
             let used_bytes = usage.get_state_bytes() + usage.queued_bytes;
             self.disk_limits.grant_quota(component, quota_bytes, used_bytes);
         }
-        self.disk_limits.warn_of_wait(now, component.to_component(self.shard));
+        self.disk_limits.warn_of_wait(now, self.get_component_id(component));
     }
 
     /// A `start` cannot wait for space. So one that a component requests gets the lowered quota, and
@@ -134,11 +134,12 @@ impl Kernel {
     /// ones still have space. An operator can always spawn.
     pub(crate) fn admit_spawn(&mut self, component: HolderId, requester: Sender) -> bool {
         let is_tree_full = self.find_tree_disk_share(component).is_some();
+        let id = self.get_component_id(component);
         let (limits, now) = (&mut self.disk_limits, self.now.monotonic);
         if requester.holder.is_session || (!is_tree_full && limits.admit_spawn(now)) {
             return true;
         }
-        limits.warn_of_wait(now, component.to_component(self.shard));
+        limits.warn_of_wait(now, id);
         if self.scheduler.get_total_queue_length() > MAX_WAITING_SPAWN_COUNT {
             self.exhaust_start_credit(requester);
         }

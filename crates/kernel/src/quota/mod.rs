@@ -132,7 +132,9 @@ impl Kernel {
         }
         match reported_delta {
             0 => {}
-            delta if sender.shard == self.shard => self.adjust_queued_bytes(sender.holder, delta),
+            delta if let Some(holder) = self.find_local_sender(sender) => {
+                self.adjust_queued_bytes(holder, delta)
+            }
             delta => {
                 self.send_item(sender.shard, Item::Charge(sender.holder, delta));
                 self.enforce_remote_quota(sender);
@@ -143,9 +145,8 @@ impl Kernel {
     /// `message` has entered the channel to `peer`. If a session is to be charged for it there, one byte
     /// keeps the session in its client's account until that report has arrived, even if it closes.
     pub(crate) fn await_remote_charge(&mut self, peer: ShardId, message: &Message) {
-        let Sender { shard, holder } = message.sender;
-        if holder.is_session
-            && shard == self.shard
+        if let Some(holder) = self.find_local_sender(message.sender)
+            && holder.is_session
             && is_charged(holder, get_message_charge(message).1)
         {
             self.charge_session_messages(holder, 1);

@@ -16,6 +16,7 @@ use crate::{
     Kernel,
     channels::frame::Item,
     identity::{Identity, ObjectId, iter_outcome_slots},
+    location::get_location,
     names::is_root,
     references::table::is_name_counted,
     storage::{
@@ -40,7 +41,8 @@ impl Identity {
     /// The key of the row in which `shard` counts this identity, if it is another shard's object.
     pub fn to_remote_key(self, shard: ShardId) -> Option<RemoteObjectKey> {
         let Self::Object(object) = self else { return None };
-        (object.owner.shard != shard && !is_root(object.name)).then_some(RemoteObjectKey(object))
+        (get_location(object.owner) != shard && !is_root(object.name))
+            .then_some(RemoteObjectKey(object))
     }
 }
 
@@ -69,8 +71,8 @@ impl Kernel {
     fn adjust_identity(&mut self, identity: &Identity, delta: i64) {
         match *identity {
             Identity::Object(object) if is_root(object.name) => {}
-            Identity::Object(object) if object.owner.shard == self.shard => {
-                self.adjust_name(object.owner.into(), object.name, delta);
+            Identity::Object(object) if let Some(owner) = self.find_local_holder(object.owner) => {
+                self.adjust_name(owner, object.name, delta);
             }
             Identity::Object(object) => self.adjust_remote_object(object, delta),
             Identity::Promise(promise) => self.adjust_promise(promise, delta),
@@ -92,8 +94,10 @@ impl Kernel {
     /// incarnation do not.
     fn has_counted_row(&mut self, identity: &Identity) -> bool {
         match *identity {
-            Identity::Object(ObjectId { owner, name }) if owner.shard == self.shard => {
-                let incarnation = self.store.get_live_incarnation(owner.into());
+            Identity::Object(ObjectId { owner, name })
+                if let Some(owner) = self.find_local_holder(owner) =>
+            {
+                let incarnation = self.store.get_live_incarnation(owner);
                 incarnation.is_some_and(|incarnation| is_name_counted(name, incarnation))
             }
             _ => is_counted(identity),
@@ -102,8 +106,10 @@ impl Kernel {
 
     fn find_exported_count(&mut self, identity: &Identity) -> Option<&mut u64> {
         Some(match *identity {
-            Identity::Object(ObjectId { owner, name }) if owner.shard == self.shard => {
-                &mut self.store.get_mut(EntryKey(owner.into(), name))?.exported_count
+            Identity::Object(ObjectId { owner, name })
+                if let Some(owner) = self.find_local_holder(owner) =>
+            {
+                &mut self.store.get_mut(EntryKey(owner, name))?.exported_count
             }
             Identity::Object(object) => {
                 &mut self.store.get_mut(RemoteObjectKey(object))?.exported_count
@@ -146,7 +152,7 @@ impl Kernel {
         }
         match *identity {
             Identity::Object(object)
-                if object.owner.shard != self.shard
+                if self.find_local_holder(object.owner).is_none()
                     && self.store.get(RemoteObjectKey(object)).is_none() =>
             {
                 let row = RemoteObject { reference_count: 1, exported_count: 0, parent: source };

@@ -75,8 +75,7 @@ pub fn create_loss_rejection() -> Rejection<Identity> {
 impl Kernel {
     /// Whether `component`, which has no row, may have existed before this shard was replaced.
     pub(crate) fn is_lost_component(&mut self, component: ComponentId) -> bool {
-        component.shard == self.shard
-            && self.is_restored_holder(component.into())
+        self.find_local_holder(component).is_some_and(|holder| self.is_restored_holder(holder))
             && self
                 .store
                 .get(HeaderKey(()))

@@ -20,6 +20,7 @@ use super::{
 use crate::{
     channels::{MAX_SEGMENT_ITEM_COUNT, frame::Item},
     identity::{HolderId, Identity, Message, PromiseId, Sender},
+    location::get_location,
     promises::value_cycles::CycleSearch,
     references::{bodies::StoredBody, is_counted},
     storage::{Key, MAX_PAGE_BYTES, encode, rows::*, schema::*},
@@ -164,8 +165,8 @@ impl Replacements {
                 self.put_row(shard, PromiseKey(promise), row);
             }
             // The objects of a lost component are not counted in its own shard.
-            Identity::Object(object) if object.owner.shard != shard => {
-                let parent = parent.unwrap_or(object.owner.shard);
+            Identity::Object(object) if get_location(object.owner) != shard => {
+                let parent = parent.unwrap_or(get_location(object.owner));
                 self.put_row(
                     shard,
                     RemoteObjectKey(object),
@@ -215,7 +216,10 @@ impl Replacements {
     fn detach_message(&self, shard: ShardId, message: Message) -> Box<Message> {
         let is_root = |slot: &Identity| matches!(slot, Identity::Object(_)) && !is_counted(slot);
         let is_intact = is_root(&message.target)
-            && message.target.get_component().is_some_and(|owner| !self.is_lost(owner.shard))
+            && message
+                .target
+                .get_component()
+                .is_some_and(|owner| !self.is_lost(get_location(owner)))
             && message.arguments.slots.iter().all(is_root);
         let intact_parts = is_intact.then(|| (message.target, message.arguments.slots.clone()));
         let mut copy = message.remove_references(shard);

@@ -36,7 +36,7 @@ pub struct WriteWindows {
 }
 
 fn get_root(task: Task, owners: &[ComponentId]) -> Root {
-    owners.first().map_or(task.owner, |root| (*root).into())
+    owners.first().map_or(task.owner, |root| HolderId::from_hosted(*root))
 }
 
 impl WriteWindows {

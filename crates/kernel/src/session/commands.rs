@@ -24,9 +24,7 @@ use crate::{
     Kernel,
     delivery::routing::create_plain_value,
     flow_control::admission::{Refusal, Verdict},
-    identity::{
-        HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain, Sender,
-    },
+    identity::{HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain},
     storage::{
         rows::{CommandResult, CommandState, Session, Subscriber},
         schema::{CachedTraceKey, PromiseKey, ResultKey},
@@ -359,7 +357,9 @@ impl Kernel {
         // A promise can lead to another shard, or have earlier messages to forward first.
         let has_transit = match message.target {
             Identity::Promise(_) => true,
-            target => target.get_component().is_some_and(|owner| owner.shard != self.shard),
+            target => {
+                target.get_component().is_some_and(|owner| self.find_local_holder(owner).is_none())
+            }
         };
         if has_transit && (is_sequential || needs_receipt) {
             let role =
@@ -389,7 +389,7 @@ impl Kernel {
         if let Identity::Promise(promise) = target {
             self.check_promise_queue(promise)?;
         }
-        let sender = Sender { shard: self.shard, holder: session };
+        let sender = self.get_sender(session);
         Ok(Box::new(Message::new(sender, target, method, arguments, trace)))
     }
 

@@ -209,9 +209,9 @@ impl Kernel {
         if id.shard != self.shard {
             return None;
         }
-        match self.store.get(SessionKey(id.into())) {
-            Some(_) => Some(id.into()),
-            None => self.store.get(SessionAliasKey(id.into())).copied(),
+        match self.store.get(SessionKey(HolderId::from_session(id))) {
+            Some(_) => Some(HolderId::from_session(id)),
+            None => self.store.get(SessionAliasKey(HolderId::from_session(id))).copied(),
         }
     }
 
@@ -232,14 +232,18 @@ impl Kernel {
         id: SessionId,
     ) -> Result<HolderId, RequestError> {
         // Nearly every request comes from the token of the previous one.
-        let is_repeated = self.store.get(SessionDetailsKey(id.into())).is_some_and(|details| {
-            details.id == id.into()
-                && !details.has_ended
-                && details.tokens.last() == Some(&principal.token)
-        });
-        if is_repeated && id.shard == self.shard && !self.is_restored_holder(id.into()) {
-            self.restart_idle_timeout(id.into());
-            return Ok(id.into());
+        let is_repeated =
+            self.store.get(SessionDetailsKey(HolderId::from_session(id))).is_some_and(|details| {
+                details.id == HolderId::from_session(id)
+                    && !details.has_ended
+                    && details.tokens.last() == Some(&principal.token)
+            });
+        if is_repeated
+            && id.shard == self.shard
+            && !self.is_restored_holder(HolderId::from_session(id))
+        {
+            self.restart_idle_timeout(HolderId::from_session(id));
+            return Ok(HolderId::from_session(id));
         }
         let session = self
             .find_session(id)

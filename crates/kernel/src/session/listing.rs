@@ -9,6 +9,7 @@ use vatwork_types::{
 
 use crate::{
     Kernel,
+    identity::HolderId,
     storage::{
         KeyRange,
         rows::{CommandState, Session},
@@ -24,7 +25,7 @@ impl Kernel {
         after: Option<SessionId>,
         limit: u32,
     ) -> Vec<SessionSummary> {
-        let after = after.map(|id| SessionKey(id.into()));
+        let after = after.map(|id| SessionKey(HolderId::from_session(id)));
         let page = self.read_page((), after, limit);
         let summarize_session = |(SessionKey(session), row): (_, Session)| {
             let usage = self.measure_session(session);

@@ -228,9 +228,8 @@ impl Kernel {
 
     /// Whether `identity` belongs to a component of this shard that has terminated or is lost.
     fn has_ended_owner(&mut self, identity: Identity) -> bool {
-        identity.get_component().is_some_and(|owner| {
-            owner.shard == self.shard && self.store.get_live_incarnation(owner.into()).is_none()
-        })
+        let owner = identity.get_component().and_then(|owner| self.find_local_holder(owner));
+        owner.is_some_and(|owner| self.store.get_live_incarnation(owner).is_none())
     }
 
     fn check_capability(
@@ -252,12 +251,12 @@ impl Kernel {
         let Some(component) = identity.get_component() else { return Ok(identity) };
         // The row that holds a shard's own dead letters has an `Admin`, but no root.
         let is_kernel_root = matches!(capability, Capability::Root(_))
-            && HolderId::from(component) == HolderId::KERNEL;
+            && HolderId::from_hosted(component) == HolderId::KERNEL;
         if is_kernel_root || component.shard == ShardId::CONTROL {
             let message = format!("component={component} does not exist");
             return Err(RequestError::NotFound { message });
         }
-        if component.shard == self.shard {
+        if self.find_local_holder(component).is_some() {
             self.require_component(component)?;
         }
         Ok(identity)

@@ -154,8 +154,7 @@ impl Kernel {
         };
         let target =
             name.and_then(|name| self.get_held_identity(session, name).ok()?.get_component());
-        let owner =
-            target.filter(|target| target.shard == self.shard).map_or(session, HolderId::from);
+        let owner = target.and_then(|target| self.find_local_holder(target)).unwrap_or(session);
         Route { owner, target, order }
     }
 

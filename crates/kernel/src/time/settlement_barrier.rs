@@ -109,10 +109,10 @@ impl SettlementBarrier {
 impl Kernel {
     pub(crate) fn raise_settlement_barrier(&mut self, index: u64, promise: PromiseId, origin: u64) {
         let value = self.store.get_promise(promise).outcome.iter().flatten().next();
-        let forwarding_reach = match value.and_then(|value| value.as_slot()) {
+        let forwarding_reach = match value.and_then(|value| value.as_slot()).copied() {
             Some(Identity::Promise(_)) => Some(Reach::AnyComponent),
-            Some(Identity::Object(object)) if object.owner.shard == self.shard => {
-                Some(Reach::Component(object.owner.into()))
+            Some(Identity::Object(object)) => {
+                self.find_local_holder(object.owner).map(Reach::Component)
             }
             _ => None,
         };

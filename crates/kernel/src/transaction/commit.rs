@@ -30,7 +30,7 @@ impl Kernel {
     pub(crate) fn commit_transaction(&mut self, transaction: Transaction) {
         let Transaction { component, trace, retry, has_upgrade_rejection, mut changes, .. } =
             transaction;
-        let component = HolderId::from(component);
+        let component = HolderId::from_hosted(component);
         for (promise, callee) in &changes.promises {
             self.create_promise(*promise, component, *callee, retry);
         }

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     delivery::{Purpose, dead_letters::truncate_text, routing::create_failure},
-    identity::{Identity, Message, map_outcome, map_value},
+    identity::{Identity, Message, Sender, map_outcome, map_value},
     names::{get_lifetime, get_root_name},
     promises::{get_outcome_bytes, watchers::extend_retry_chain},
     references::bodies::records::is_body_name,
@@ -55,7 +55,7 @@ impl Scope<'_> {
         let Identity::Object(target) = target else {
             unreachable!("a sender's lane holds messages to objects");
         };
-        self.transaction.is_own_message = sender == target.owner.into();
+        self.transaction.is_own_message = sender == Sender::from_component(target.owner);
         if self.is_abandoned(target.name) {
             let component = Identity::Component(target.owner);
             return Err(Reason::Abandoned { component, incarnation: get_lifetime(target.name) });
@@ -152,7 +152,8 @@ impl Scope<'_> {
     pub fn import_start(&mut self, arguments: Value<usize>) -> Result<Event, Trap> {
         let request = self.store.peek_message(self.holder, Lane::Admin);
         self.transaction.trace = request.trace;
-        self.transaction.is_own_message = request.sender == self.transaction.component.into();
+        self.transaction.is_own_message =
+            request.sender == Sender::from_component(self.transaction.component);
         let slots = request.arguments.slots.clone();
         let names: Vec<_> = slots.into_iter().map(|slot| self.import_identity(slot)).collect();
         if self.transaction.version.incarnation == 1 {

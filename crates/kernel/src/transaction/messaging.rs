@@ -13,7 +13,8 @@ use super::{
 };
 use crate::{
     delivery::dead_letters::truncate_text,
-    identity::{Identity, Message, Resolver, ResolverRole},
+    identity::{Identity, Message, Resolver, ResolverRole, Sender},
+    location::get_location,
     names::DURABLE,
     promises::{MAX_FORWARD_COUNT, watchers::Trigger},
     storage::{
@@ -50,8 +51,13 @@ impl Scope<'_> {
             },
         };
         let arguments = self.export_arguments(arguments)?;
-        let message =
-            Message::new(sender.into(), target, method, arguments, self.transaction.trace);
+        let message = Message::new(
+            Sender::from_component(sender),
+            target,
+            method,
+            arguments,
+            self.transaction.trace,
+        );
         let message = Message { reply, retry: self.transaction.retry, ..message };
         self.stage_effect(Effect::Send(Box::new(message)));
         Ok(result)
@@ -84,7 +90,7 @@ impl Scope<'_> {
 
     /// The promise gets no record, so it cannot be watched.
     fn allocate_resolver(&mut self, role: ResolverRole) -> Resolver {
-        let promise = self.names.allocate_promise(self.transaction.component.shard);
+        let promise = self.names.allocate_promise(get_location(self.transaction.component));
         Resolver::new(promise, self.holder, role)
     }
 

@@ -274,7 +274,7 @@ impl Transaction {
     }
 
     pub fn get_holder(&self) -> HolderId {
-        self.component.into()
+        HolderId::from_hosted(self.component)
     }
 
     pub fn get_retry_chain(&self) -> RetryChain {

@@ -64,7 +64,8 @@ impl Scope<'_> {
 
     /// The charge for every row that the commit writes. Reads nothing on the call path.
     fn count_added_bytes(&mut self) -> u64 {
-        let (changes, sender) = (&self.transaction.changes, self.transaction.component.into());
+        let (changes, sender) =
+            (&self.transaction.changes, Sender::from_component(self.transaction.component));
         let import_count = changes.imports.values().filter(|import| import.is_stored).count();
         let resolver_count = changes.resolvers.values().filter(|held| held.value.is_some()).count();
         let mut bytes = IMPORT_BYTES * import_count as u64 + ROW_BYTES * resolver_count as u64;
@@ -131,7 +132,7 @@ impl Scope<'_> {
     /// The usage that ends with the outcomes that only the delivered watcher holds. It is no credit
     /// against growth, because nothing checked the quota when those outcomes arrived.
     fn count_released_outcome_bytes(&mut self, lane: Lane) -> u64 {
-        let (holder, sender) = (self.holder, Sender::from(self.transaction.component));
+        let (holder, sender) = (self.holder, Sender::from_component(self.transaction.component));
         let Event::Notification { watcher, .. } = *self.store.peek_event(holder, lane) else {
             return 0;
         };
@@ -151,9 +152,10 @@ impl Scope<'_> {
     /// What the component is charged for the event that the commit consumes.
     fn get_event_bytes(&mut self, lane: Lane) -> u64 {
         match *self.store.peek_event(self.holder, lane) {
-            Event::Message(ref message) => {
-                get_own_bytes(self.transaction.component.into(), get_message_charge(message))
-            }
+            Event::Message(ref message) => get_own_bytes(
+                Sender::from_component(self.transaction.component),
+                get_message_charge(message),
+            ),
             Event::Notification { watcher, .. } => {
                 get_watcher_bytes(self.store, self.holder, watcher)
             }

@@ -97,9 +97,11 @@ impl Kernel {
     pub(crate) fn derive_ancestry(&mut self, parent: Sender) -> Option<Ancestry> {
         let ancestors = match parent {
             _ if parent.holder.is_session => return None,
-            _ if parent.shard == self.shard => self.store.get_ancestors(parent.holder),
+            _ if let Some(holder) = self.find_local_sender(parent) => {
+                self.store.get_ancestors(holder)
+            }
             _ => &[],
         };
-        Some(Ancestry::new(parent.holder.to_component(parent.shard), ancestors))
+        Some(Ancestry::new(parent.to_component(), ancestors))
     }
 }

@@ -86,7 +86,7 @@ impl Kernel {
             Ok(reason) => reason,
             Err(rejection) => return self.answer_admin_request(component, Err(rejection)),
         };
-        let tree = component.to_component(self.shard);
+        let tree = self.get_component_id(component);
         self.record_terminated_tree(tree, &reason);
         self.terminate_tree_member(component, &reason);
         self.trees.terminations.confirmations.entry(tree).or_default();
@@ -145,7 +145,7 @@ impl Kernel {
 
     pub(crate) fn receive_tree_signal(&mut self, peer: ShardId, signal: TreeSignal) {
         match signal {
-            TreeSignal::Terminate { tree, reason } if tree.shard == peer => {
+            TreeSignal::Terminate { tree, reason } if self.get_location(tree) == peer => {
                 self.record_terminated_tree(tree, &reason);
                 if !self.trees.terminations.unfinished_trees.contains(&tree) {
                     self.confirm_tree_termination(tree);
@@ -162,19 +162,20 @@ impl Kernel {
     }
 
     fn confirm_tree_termination(&mut self, tree: ComponentId) {
-        if tree.shard == self.shard {
+        let host = self.get_location(tree);
+        if host == self.shard {
             return self.receive_tree_confirmation(self.shard, tree);
         }
         let signal =
             TreeSignal::Terminated { tree, shard_count: self.directory.get_shards().len() };
-        self.channels.get_signals_mut(tree.shard).trees.push(signal);
+        self.channels.get_signals_mut(host).trees.push(signal);
     }
 
     fn receive_tree_confirmation(&mut self, shard: ShardId, tree: ComponentId) {
         let Some(shards) = self.trees.terminations.confirmations.get_mut(&tree) else { return };
         shards.insert(shard);
         if self.list_unconfirmed_shards(tree).is_empty() {
-            self.scheduler.wake_component(tree.into());
+            self.scheduler.wake_component(HolderId::from_hosted(tree));
         }
     }
 

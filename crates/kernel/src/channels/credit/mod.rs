@@ -31,6 +31,7 @@ use crate::{
         downstream::{Level, MethodId},
     },
     identity::{HolderId, Identity, Message, PromiseId, Sender},
+    location::{find_holder, get_location},
     scheduler::{Scheduler, Task, TaskKind, TaskState, WorkClass},
     session::order::SEQUENTIAL_LANE,
     storage::{
@@ -125,16 +126,17 @@ impl Meter<'_> {
     /// `message_bytes`, as far as the sender's charge in this shard allows.
     fn measure_queue(&mut self, sink: Sink, message_bytes: u64) -> QueueSize {
         match sink {
-            Sink::Lane(target, lane) if target.shard == self.shard => {
-                let length = self.store.get_lane_length(target.into(), lane);
-                let inbox_length = self.scheduler.get_queue_length(target.into());
+            Sink::Lane(target, lane) if let Some(target) = find_holder(self.shard, target) => {
+                let length = self.store.get_lane_length(target, lane);
+                let inbox_length = self.scheduler.get_queue_length(target);
                 let weight = compute_weight(length, inbox_length);
-                let wait_chain = self.get_wait_chain(target.into(), lane);
+                let wait_chain = self.get_wait_chain(target, lane);
                 QueueSize { weight, wait_chain, ..self.estimate_size(length, message_bytes) }
             }
-            Sink::Lane(target, _) => {
-                self.measure_flow(target.shard, Destination::Component(target.into()))
-            }
+            Sink::Lane(target, _) => self.measure_flow(
+                get_location(target),
+                Destination::Component(HolderId::from_hosted(target)),
+            ),
             Sink::Results(creator) => {
                 self.measure_flow(creator.shard, Destination::Results(creator.holder))
             }
@@ -146,8 +148,8 @@ impl Meter<'_> {
                 let decider = row.callee.or(creator.map(|holder| holder.to_component(self.shard)));
                 // Any lane of the decider may hold the event that resolves the promise.
                 let chains = decider
-                    .filter(|decider| decider.shard == self.shard && row.outcome.is_none())
-                    .and_then(|decider| self.wait_chains.get(&decider.into()));
+                    .filter(|_| row.outcome.is_none())
+                    .and_then(|decider| self.wait_chains.get(&find_holder(self.shard, decider)?));
                 let chains = chains.into_iter().flat_map(BTreeMap::values).copied();
                 let wait_chain = chains.fold(WaitChain::EMPTY, WaitChain::merge_chain);
                 QueueSize { wait_chain, ..self.estimate_size(length, message_bytes) }
@@ -260,7 +262,7 @@ impl Kernel {
         if !self.channels.credits.accounts.contains_key(&component) {
             self.store.get_live_incarnation(component).filter(|_| !component.is_session)?;
             let account = Account::new(
-                component.to_component(self.shard),
+                self.get_component_id(component),
                 self.config.flow_credit_bytes,
                 self.now.monotonic,
             );
@@ -293,7 +295,7 @@ impl Kernel {
                 };
                 if weight * lane_length * get_message_bytes(message) > credit_bytes {
                     self.check_message_credit(
-                        Sink::Lane(component.to_component(self.shard), lane),
+                        Sink::Lane(self.get_component_id(component), lane),
                         message,
                     );
                 }
@@ -315,9 +317,9 @@ impl Kernel {
         if sender.holder.is_session || size.get_weighted_bytes() <= self.config.flow_credit_bytes {
             return;
         }
-        match sender.shard == self.shard {
-            true => self.open_balance(sender.holder, sink, message_bytes),
-            false => self.report_queue_size(sender, sink, size),
+        match self.find_local_sender(sender) {
+            Some(holder) => self.open_balance(holder, sink, message_bytes),
+            None => self.report_queue_size(sender, sink, size),
         }
         if message.forward_count > 0 {
             self.report_queue_size(sender, Sink::Forwarded, size);
@@ -327,7 +329,7 @@ impl Kernel {
     /// `message`, or else a result, has joined a flow queue that now exceeds its credit.
     pub(super) fn record_long_flow(&mut self, key: FlowKey, message: Option<&Message>) {
         let FlowKey(holder, peer, destination) = key;
-        let sender = Sender { shard: self.shard, holder };
+        let sender = self.get_sender(holder);
         match (
             message.and_then(|message| Some((find_lane_sink(message, message.target)?, message))),
             destination,
@@ -361,9 +363,9 @@ impl Kernel {
     }
 
     fn report_queue_size(&mut self, sender: Sender, sink: Sink, size: QueueSize) {
-        match sender.shard == self.shard {
-            true => self.receive_queue_size(sender.holder, sink, size),
-            false => {
+        match self.find_local_sender(sender) {
+            Some(holder) => self.receive_queue_size(holder, sink, size),
+            None => {
                 _ = self
                     .channels
                     .get_signals_mut(sender.shard)
@@ -388,7 +390,7 @@ impl Kernel {
     }
 
     pub(super) fn answer_size_query(&mut self, sender: Sender, sink: Sink, message_bytes: u64) {
-        if matches!(sink, Sink::Lane(target, _) if target.shard == self.shard) {
+        if matches!(sink, Sink::Lane(target, _) if self.find_local_holder(target).is_some()) {
             let size = self.create_meter(sender).measure_queue(sink, message_bytes);
             self.report_queue_size(sender, sink, size);
         }
@@ -470,9 +472,9 @@ impl Kernel {
         lanes.into_iter().for_each(|lane| self.scheduler.release_lane(component, lane));
         for (sink, message_bytes) in queries {
             if let Sink::Lane(target, _) = sink
-                && target.shard != self.shard
+                && self.find_local_holder(target).is_none()
             {
-                let signals = self.channels.get_signals_mut(target.shard);
+                let signals = self.channels.get_signals_mut(self.get_location(target));
                 signals.size_queries.insert((component, sink), message_bytes);
             }
         }
