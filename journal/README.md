@@ -118,6 +118,7 @@ open bugs.
 - [Upgrading to and from modules that declare no layouts](design/undeclared-layouts.md)
 - [Unknown fields: carried in the value, or kept in place](design/unknown-fields.md)
 - [Reporting unknown outcomes](design/unknown-outcomes.md)
+- [Unordered timers have their own lane](design/unordered-timers.md)
 - [A restart hid a dead letter from the alert](design/unreported-dead-letters.md)
 - [Tail latency during the hub upgrade](design/upgrade-tail-latency.md)
 

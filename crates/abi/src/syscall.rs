@@ -94,7 +94,8 @@ pub enum Syscall {
         context: Record,
     },
 
-    /// Runs `handler` once, after `delay_us`. Returns `Name`.
+    /// Runs `handler` once, after `delay_us` and after the events that had been sent to the
+    /// component by then. With `delay_us == 0` it is `SetUnorderedTimer`. Returns `Name`.
     SetTimer {
         delay_us: u64,
         handler: String,
@@ -129,6 +130,12 @@ pub enum Syscall {
     CheckOwner {
         component: LocalName,
         object: LocalName,
+    },
+    /// Like `SetTimer`, but `handler` waits for no other shard and for no join. Returns `Name`.
+    SetUnorderedTimer {
+        delay_us: u64,
+        handler: String,
+        context: Record,
     },
 }
 

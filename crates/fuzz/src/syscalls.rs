@@ -224,11 +224,15 @@ impl Generator<'_> {
                 handler: self.choose_identifier(&[ENTRY_POINT]),
                 context: self.create_record(),
             },
-            11 => Syscall::SetTimer {
-                delay_us: self.choices.choose_item(&[0, 100_000, u64::MAX]),
-                handler: self.choose_identifier(&[ENTRY_POINT]),
-                context: self.create_record(),
-            },
+            11 => {
+                let delay_us = self.choices.choose_item(&[0, 100_000, u64::MAX, 200_000]);
+                let (handler, context) =
+                    (self.choose_identifier(&[ENTRY_POINT]), self.create_record());
+                match delay_us {
+                    200_000 => Syscall::SetUnorderedTimer { delay_us, handler, context },
+                    _ => Syscall::SetTimer { delay_us, handler, context },
+                }
+            }
             12 => Syscall::CancelTimer { timer: self.find_name(Timer)? },
             13 => Syscall::Monitor { object: self.find_name(Object)? },
             14 => Syscall::CheckProof {

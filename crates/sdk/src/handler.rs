@@ -88,11 +88,26 @@ impl Timer {
     }
 }
 
-/// Runs a `#[timer]` handler once, after `delay`, despite crashes and upgrades.
+/// Runs a `#[timer]` handler once, after `delay`, despite crashes and upgrades. Use it for a deadline.
+///
+/// The handler runs after every message and result that had been sent to this component when `delay`
+/// ended, so it waits while a shard that may hold one is unavailable. A zero `delay` is unordered.
 pub fn set_timer(delay: Duration, handler: Handler<()>) -> Timer {
     let Handler { name, context, .. } = handler;
-    let delay_us = delay.as_micros().try_into().unwrap_or(u64::MAX);
+    let delay_us = to_saturated_micros(delay);
     Timer(Name(request_name(Syscall::SetTimer { delay_us, handler: name.into(), context })))
+}
+
+/// Like [`set_timer`], but the handler waits for no other shard and for no join, so it can overtake a
+/// message or a result. Use it for periodic work and watchdogs, and never to release funds.
+pub fn set_unordered_timer(delay: Duration, handler: Handler<()>) -> Timer {
+    let Handler { name, context, .. } = handler;
+    let (delay_us, handler) = (to_saturated_micros(delay), name.into());
+    Timer(Name(request_name(Syscall::SetUnorderedTimer { delay_us, handler, context })))
+}
+
+fn to_saturated_micros(delay: Duration) -> u64 {
+    delay.as_micros().try_into().unwrap_or(u64::MAX)
 }
 
 /// The last parameter of a `#[handler]`.

@@ -77,7 +77,7 @@ pub mod prelude {
         environment::{exit, get_generation, get_incarnation, get_unix_time_us},
         error,
         error::{Error, Result},
-        handler::{Handler, Timer, join, set_timer},
+        handler::{Handler, Timer, join, set_timer, set_unordered_timer},
         info,
         object::{Object, OwnReference, RootObject},
         promise::{Promise, Resolver, ResolverStatus, create_promise},

@@ -69,7 +69,7 @@ impl Churner {
         let transient_item = TransientItem { durable_item }.export();
         let (promise, resolver) = create_promise();
         self.resolvers.insert(&(round % SLOT_COUNT), resolver);
-        set_timer(Duration::from_millis(1), Self::handlers().release_item(durable_item));
+        set_unordered_timer(Duration::from_millis(1), Self::handlers().release_item(durable_item));
         let bundle = Bundle { durable_item, transient_item, promise };
         peer.hold_bundle(bundle, Self::get_ref(), round).tail_call()
     }

@@ -19,6 +19,7 @@ use crate::{
 fn classify_lane(lane: Lane, bounds: &LaneBounds) -> Option<LaneClass> {
     (!bounds.events.is_empty()).then_some(match lane {
         Lane::Admin => LaneClass::Admin,
+        Lane::UnorderedTimers => LaneClass::Notifications,
         Lane::Notifications | Lane::HeldResults | Lane::Held(_) | Lane::Timers => {
             LaneClass::Notifications
         }
@@ -77,8 +78,7 @@ impl Kernel {
             );
         }
         self.load_held_results(&keys);
-        let timer_lanes = keys.into_iter().filter(|LaneKey(_, lane)| *lane == Lane::Timers);
-        self.load_timer_order(timer_lanes.map(|LaneKey(component, _)| component));
+        self.load_timer_order(&keys);
     }
 
     pub(crate) fn push_event(&mut self, component: HolderId, lane: Lane, event: Event) {

@@ -104,6 +104,7 @@ impl Kernel {
                 if self.is_restore_hook_due(component) {
                     return self.start_restore_hook(component, lane, &module, version);
                 }
+                let lane = self.redirect_unordered_timer(component, lane);
                 match self.select_causal_lane(component, lane) {
                     Err(number) => self.await_watches(component, selected_lane, number),
                     Ok(lane) if self.hold_dependent_lane(component, selected_lane, lane) => {}

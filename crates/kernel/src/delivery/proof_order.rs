@@ -186,7 +186,7 @@ impl Kernel {
     /// Returns the lane to serve instead of `lane`, so that a termination proof never overtakes the
     /// terminated component's messages and results, nor a timer any earlier event. The error is a
     /// watch that has to precede both.
-    pub(super) fn select_causal_lane(
+    pub(crate) fn select_causal_lane(
         &mut self,
         component: HolderId,
         mut lane: Lane,

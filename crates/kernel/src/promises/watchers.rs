@@ -24,8 +24,8 @@ const MIN_POLLED_DELAY: Duration = Duration::from_millis(10);
 pub enum Trigger {
     /// Not empty.
     Promises(Vec<PromiseId>),
-    /// Counted from the commit of the transaction.
-    Delay(Duration),
+    /// `delay` is counted from the commit of the transaction.
+    Delay { delay: Duration, is_ordered: bool },
 }
 
 impl Trigger {
@@ -86,8 +86,8 @@ impl Kernel {
     ) {
         let (promises, alarm_time_us) = match trigger {
             Trigger::Promises(promises) => (promises, None),
-            Trigger::Delay(delay) => {
-                let alarm = match delay < MIN_POLLED_DELAY {
+            Trigger::Delay { delay, is_ordered } => {
+                let alarm = match !is_ordered || delay < MIN_POLLED_DELAY {
                     true => Alarm::NotifyWatcherWithoutPoll,
                     false => Alarm::NotifyWatcher,
                 };
@@ -209,7 +209,9 @@ impl Kernel {
         }
         // One with a proof may have to follow the others.
         watchers.sort_unstable();
-        watchers.into_iter().for_each(|(_, name)| self.handle_watcher_alarm(component, name));
+        watchers
+            .into_iter()
+            .for_each(|(_, name)| self.handle_watcher_alarm(component, name, false));
     }
 
     fn delay_notification(&mut self, component: HolderId, name: LocalName, delay: Duration) {
@@ -217,15 +219,21 @@ impl Kernel {
         self.get_watcher_mut(component, name).alarm_time_us = Some(time_us);
     }
 
-    /// A timer is due, or the delay of a rejection or a proof has ended.
-    pub(crate) fn handle_watcher_alarm(&mut self, component: HolderId, name: LocalName) {
+    /// A timer is due, or the delay of a rejection or a proof has ended. `is_ordered` selects a timer's lane.
+    pub(crate) fn handle_watcher_alarm(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        is_ordered: bool,
+    ) {
         let watcher = self.get_watcher_mut(component, name);
         watcher.alarm_time_us = None;
         let subscriptions = watcher.subscriptions.clone();
         if subscriptions.is_empty() {
             self.release_delayed_results(component, Successor::Timer);
             let event = Event::Notification { watcher: name, proofs: Vec::new() };
-            self.push_event(component, Lane::Timers, event);
+            let lane = if is_ordered { Lane::Timers } else { Lane::UnorderedTimers };
+            self.push_event(component, lane, event);
         } else {
             let summary = self.summarize_outcomes(&subscriptions);
             self.remove_delayed_result(component, name);

@@ -345,6 +345,8 @@ pub enum Lane {
     /// Notifications with a proof that [have to wait](crate::delivery::proof_order), by the hash of their
     /// deciders and proofs.
     Held(u64),
+    /// Like `Timers`, but each passes the events that wait for another shard or for a join.
+    UnorderedTimers,
 }
 
 impl Lane {
@@ -353,13 +355,17 @@ impl Lane {
         self.is_held() || matches!(self, Self::Messages(_) | Self::Notifications | Self::Rejections)
     }
 
+    pub fn has_timers(self) -> bool {
+        matches!(self, Self::Timers | Self::UnorderedTimers)
+    }
+
     pub fn is_held(self) -> bool {
         matches!(self, Self::HeldResults | Self::Held(_))
     }
 
     /// Whether its events count against their own component's credit.
     pub fn has_foreground_notifications(self) -> bool {
-        self.is_held() || matches!(self, Self::Notifications | Self::Timers)
+        self.is_held() || self.has_timers() || self == Self::Notifications
     }
 }
 

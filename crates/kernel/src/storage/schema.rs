@@ -204,6 +204,10 @@ define_tables! {
     104 Resident timer_prerequisites: TimerPrerequisiteKey(
         component: HolderId, lane: Lane, index: u64
     ) => u64;
+    /// The same for an unordered timer.
+    230 Resident unordered_prerequisites: UnorderedPrerequisiteKey(
+        component: HolderId, lane: Lane, index: u64
+    ) => u64;
     /// The events in held lanes that contain a component's result.
     110 Resident held_results: HeldResultKey(component: HolderId, lane: Lane, index: u64)
         => crate::delivery::held_results::HeldResult;

@@ -108,8 +108,8 @@ impl Kernel {
 
     /// Does nothing if the timer was cancelled while it was held.
     pub(super) fn fire_timer(&mut self, component: HolderId, (time_us, name): AlarmHandle) {
-        if self.store.remove(TimerKey(component, time_us, name)).is_some() {
-            self.handle_watcher_alarm(component, name);
+        if let Some(alarm) = self.store.remove(TimerKey(component, time_us, name)) {
+            self.handle_watcher_alarm(component, name, matches!(alarm, Alarm::NotifyWatcher));
         }
     }
 

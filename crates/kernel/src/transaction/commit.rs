@@ -59,7 +59,7 @@ impl Kernel {
             }
             has_watch |= matches!(effect, Effect::Watch { .. });
             if has_upgrade_rejection
-                && let Effect::Watch { name, trigger: Trigger::Delay(_), .. } = effect
+                && let Effect::Watch { name, trigger: Trigger::Delay { .. }, .. } = effect
             {
                 self.store.insert(TimerRetryKey(component, name), retry);
             }

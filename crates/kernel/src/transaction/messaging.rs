@@ -192,7 +192,7 @@ impl Scope<'_> {
     ) -> Result<SyscallResult, Trap> {
         check_limit("watched_promise_count", promises.len(), MAX_SLOT_COUNT)?;
         let trigger = match promises {
-            [] => Trigger::Delay(Duration::ZERO),
+            [] => Trigger::Delay { delay: Duration::ZERO, is_ordered: false },
             _ => Trigger::Promises(
                 promises.iter().map(|name| self.export_promise(*name)).collect::<Result<_, _>>()?,
             ),
@@ -203,10 +203,11 @@ impl Scope<'_> {
     pub(super) fn set_timer(
         &mut self,
         delay_us: u64,
+        is_ordered: bool,
         handler: String,
         context: Record,
     ) -> Result<SyscallResult, Trap> {
-        let trigger = Trigger::Delay(Duration::from_micros(delay_us));
+        let trigger = Trigger::Delay { delay: Duration::from_micros(delay_us), is_ordered };
         let name = self.stage_watcher(trigger, handler, context)?;
         self.transaction.changes.new_timers.insert(name);
         Ok(SyscallResult::Name(name))

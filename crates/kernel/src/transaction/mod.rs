@@ -366,7 +366,10 @@ impl<'a> Scope<'a> {
                 self.watch_promises(&promises, handler, context)
             }
             Syscall::SetTimer { delay_us, handler, context } => {
-                self.set_timer(delay_us, handler, context)
+                self.set_timer(delay_us, delay_us > 0, handler, context)
+            }
+            Syscall::SetUnorderedTimer { delay_us, handler, context } => {
+                self.set_timer(delay_us, false, handler, context)
             }
             Syscall::CancelTimer { timer } => self.cancel_timer(timer),
             Syscall::Monitor { object } => self.monitor_object(object),

@@ -2,6 +2,7 @@
 
 mod causal_order;
 mod slow_backlogs;
+mod unordered_timers;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -23,7 +24,7 @@ use crate::{
 type Label = u64;
 
 const TIMER: Label = u64::MAX;
-const METHODS: [&str; 17] = [
+const METHODS: [&str; 18] = [
     "record",
     "set_timer",
     "send",
@@ -41,6 +42,7 @@ const METHODS: [&str; 17] = [
     "watch_each",
     "send_proof",
     "record_proof",
+    "set_unordered_timer",
 ];
 
 fn record_label(guest: &mut Guest, label: Label) -> GuestResult<()> {
@@ -118,6 +120,11 @@ fn run_method(
             let (label, delay_us): (Label, u64) = from_value(&arguments);
             let (handler, context) = ("record".into(), to_record(label));
             guest.run_syscall(Syscall::SetTimer { delay_us, handler, context })?;
+        }
+        "set_unordered_timer" => {
+            let (label, delay_us): (Label, u64) = from_value(&arguments);
+            let (handler, context) = ("record".into(), to_record(label));
+            guest.run_syscall(Syscall::SetUnorderedTimer { delay_us, handler, context })?;
         }
         "create" => {
             let (promise, resolver) = create_promise(guest)?;

@@ -530,7 +530,7 @@ fn proof_in_a_result_follows_a_delayed_watch_and_precedes_a_timer() {
         scenario.resolve_and_terminate(decider);
         scenario.client.run_for(LONG_OUTAGE);
         if has_timer {
-            scenario.set_timer(Duration::ZERO);
+            scenario.set_timer(POLLED_DELAY);
         }
         scenario.client.run_for(Duration::from_secs(1));
         scenario.client.broken_links.clear();
