@@ -16,3 +16,8 @@ pub use topology::*;
 
 /// The DNS name in every node's certificate, which clients verify whatever address they dial.
 pub const TLS_SERVER_NAME: &str = "vatwork";
+
+/// The DNS name in a certificate that proves a node's ID. It is never resolved.
+pub fn format_node_tls_name(node: vatwork_types::NodeId) -> String {
+    format!("node-{node}.{TLS_SERVER_NAME}")
+}

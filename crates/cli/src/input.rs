@@ -18,6 +18,7 @@ use crate::connection::resolve_component;
 /// Reads and validates a module, so that nothing invalid is uploaded.
 pub fn read_module(path: &Path) -> Result<(Vec<u8>, Manifest)> {
     let wasm = read_file(path, MAX_MODULE_BYTES)?;
+    vatwork_engine::check_address_space(1)?;
     let manifest = vatwork_engine::describe_module(&wasm)
         .with_context(|| format!("{path:?} is not a valid Wasm component"))?;
     Ok((wasm, manifest))

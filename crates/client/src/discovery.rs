@@ -2,10 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{
-    StreamExt,
-    stream::{self, FuturesUnordered},
-};
+use futures::{StreamExt, channel::mpsc, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::{sync::watch, time::timeout};
@@ -30,15 +27,16 @@ const REPORTED_FAILURE_COUNT: usize = 5;
 pub(crate) struct Discovery {
     pub transport: Box<dyn Transport>,
     endpoints: Vec<String>,
-    /// The address at which each node answered. Behind a tunnel it is not the advertised one.
-    verified_addresses: Mutex<BTreeMap<NodeId, String>>,
+    /// The address at which each node last answered. Behind a tunnel it is not the advertised one,
+    /// and behind a load balancer another node may answer there next.
+    answered_addresses: Mutex<BTreeMap<NodeId, String>>,
     pub topology: watch::Sender<Arc<Topology>>,
 }
 
 impl Discovery {
     pub async fn new(transport: Box<dyn Transport>, endpoints: Vec<String>) -> Result<Self> {
-        let (verified_addresses, topology) = Default::default();
-        let discovery = Self { transport, endpoints, verified_addresses, topology };
+        let (answered_addresses, topology) = Default::default();
+        let discovery = Self { transport, endpoints, answered_addresses, topology };
         discovery.refresh_topology().await?;
         Ok(discovery)
     }
@@ -48,16 +46,27 @@ impl Discovery {
     }
 
     pub fn get_address(&self, node: NodeId) -> Result<String> {
-        let verified_address = self.verified_addresses.lock().get(&node).cloned();
-        let address = verified_address.or_else(|| self.get_topology().nodes.get(&node).cloned());
+        let answered_address = self.answered_addresses.lock().get(&node).cloned();
+        let address = answered_address.or_else(|| self.get_topology().nodes.get(&node).cloned());
         address.ok_or_else(|| {
             RequestError::NotFound { message: format!("node={node} is not in the cluster") }.into()
         })
     }
 
     pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
-        let address = self.get_address(node)?;
-        apply_connect_timeout(&address, self.transport.get_node_status(&address)).await
+        let attempt = |address: String| async move {
+            apply_connect_timeout(&address, self.transport.get_node_status(&address, node)).await
+        };
+        try_addresses(self.list_node_addresses(node)?, attempt).await
+    }
+
+    /// The addresses that may lead to `node`, with the one to try first at the end.
+    fn list_node_addresses(&self, node: NodeId) -> Result<Vec<String>> {
+        let advertised_address = self.get_topology().nodes.get(&node).cloned();
+        let mut addresses = Vec::from_iter(advertised_address);
+        addresses.push(self.get_address(node)?);
+        addresses.dedup();
+        Ok(addresses)
     }
 
     /// Returns the map of `node`, and adopts its topology if that is newer.
@@ -75,12 +84,18 @@ impl Discovery {
         node: NodeId,
         request: ControlRequest,
     ) -> Result<Option<ControlResponse>> {
-        let address = self.get_address(node)?;
+        // Several streams may open, so only the one that is kept gets the request.
+        let open_stream = |address: String| async move {
+            let (sender, receiver) = mpsc::unbounded();
+            let exchange = self.transport.exchange_frames(&address, Some(node), receiver.boxed());
+            let frames = apply_connect_timeout(&address, exchange).await?;
+            Ok((address, sender, frames))
+        };
+        let (address, sender, mut frames) =
+            try_addresses(self.list_node_addresses(node)?, open_stream).await?;
         let request = ClientRequest::Routed(RequestBody::Control(request));
-        let frames = stream::iter([ClientFrame { requests: vec![(0, request)] }]);
-        // The end of the requests would end the exchange before its response.
-        let frames = frames.chain(stream::pending()).boxed();
-        let mut frames = self.transport.exchange_frames(&address, frames).await?;
+        // The send fails only if the stream has ended, which the loop reports.
+        let _ = sender.unbounded_send(ClientFrame { requests: vec![(0, request)] });
         while let Some(frame) = frames.next().await {
             if let Some((_, response)) = frame?.responses.pop() {
                 return match response {
@@ -96,18 +111,7 @@ impl Discovery {
 
     /// Asks random nodes until one answers. The topology's version never decreases.
     pub async fn refresh_topology(&self) -> Result<()> {
-        let mut addresses = self.choose_addresses();
-        let mut attempts = FuturesUnordered::new();
-        let mut errors = Vec::new();
-        while !(addresses.is_empty() && attempts.is_empty()) {
-            attempts.extend(addresses.pop().map(|address| self.fetch_topology(address)));
-            match timeout(ATTEMPT_DELAY, attempts.next()).await {
-                Ok(Some(Ok(()))) => return Ok(()),
-                Ok(Some(Err(error))) => errors.push(error),
-                Ok(None) | Err(_) => {}
-            }
-        }
-        Err(merge_errors(errors))
+        try_addresses(self.choose_addresses(), |address| self.fetch_topology(address)).await
     }
 
     fn choose_addresses(&self) -> Vec<String> {
@@ -122,7 +126,7 @@ impl Discovery {
     async fn fetch_topology(&self, address: String) -> Result<()> {
         let topology =
             apply_connect_timeout(&address, self.transport.get_topology(&address)).await?;
-        self.verified_addresses.lock().insert(topology.source_node, address);
+        self.answered_addresses.lock().insert(topology.source_node, address);
         self.topology.send_modify(|current| {
             if topology.version >= current.version {
                 *current = Arc::new(topology);
@@ -130,6 +134,25 @@ impl Discovery {
         });
         Ok(())
     }
+}
+
+/// Starts an attempt at each address, from the last, [`ATTEMPT_DELAY`] apart or as soon as one fails.
+/// Returns the first success.
+async fn try_addresses<T, Attempt: Future<Output = Result<T>>>(
+    mut addresses: Vec<String>,
+    start_attempt: impl Fn(String) -> Attempt,
+) -> Result<T> {
+    let mut attempts = FuturesUnordered::new();
+    let mut errors = Vec::new();
+    while !(addresses.is_empty() && attempts.is_empty()) {
+        attempts.extend(addresses.pop().map(&start_attempt));
+        match timeout(ATTEMPT_DELAY, attempts.next()).await {
+            Ok(Some(Ok(value))) => return Ok(value),
+            Ok(Some(Err(error))) => errors.push(error),
+            Ok(None) | Err(_) => {}
+        }
+    }
+    Err(merge_errors(errors))
 }
 
 pub(crate) async fn apply_connect_timeout<T>(

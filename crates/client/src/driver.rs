@@ -165,7 +165,8 @@ async fn run_connection(
 ) -> Result<std::convert::Infallible> {
     let address = discovery.get_address(id.node)?;
     let client_frames = stream::poll_fn(move |context| client_frames.poll_recv(context));
-    let exchange = discovery.transport.exchange_frames(&address, client_frames.boxed());
+    // Any node forwards these requests, so the address may lead to another one than `id.node`.
+    let exchange = discovery.transport.exchange_frames(&address, None, client_frames.boxed());
     let mut server_frames = apply_connect_timeout(&address, exchange).await?;
     events.send((id, Event::Connected)).await.map_err(|_| Error::Closed)?;
     while let Some(frame) = server_frames.next().await {

@@ -1,6 +1,6 @@
 //! The gRPC transport.
 
-use std::error::Error as _;
+use std::{collections::HashMap, error::Error as _};
 
 use futures::{StreamExt, future::BoxFuture, stream::BoxStream};
 use tonic::{
@@ -9,10 +9,10 @@ use tonic::{
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
 };
 use vatwork_api::{
-    ClientConfig, ClientFrame, ServerFrame, TLS_SERVER_NAME, Topology,
+    ClientConfig, ClientFrame, ServerFrame, TLS_SERVER_NAME, Topology, format_node_tls_name,
     proto::{self, gateway_client::GatewayClient},
 };
-use vatwork_types::{request::RequestError, status::NodeStatus};
+use vatwork_types::{NodeId, request::RequestError, status::NodeStatus};
 
 use crate::{
     Error, Result,
@@ -25,8 +25,8 @@ const MAX_SERVER_FRAME_BYTES: usize = 64 << 20;
 pub(crate) struct GrpcTransport {
     tls: ClientTlsConfig,
     authorization: AsciiMetadataValue,
-    /// By address, so that polling a node costs no TLS handshake. A failed one is not put back.
-    status_channels: parking_lot::Mutex<std::collections::HashMap<String, GatewayClient<Channel>>>,
+    /// Kept so that polling a node costs no TLS handshake. A failed one is not put back.
+    status_channels: parking_lot::Mutex<HashMap<(NodeId, String), GatewayClient<Channel>>>,
 }
 
 impl GrpcTransport {
@@ -34,17 +34,22 @@ impl GrpcTransport {
         let mut authorization = AsciiMetadataValue::try_from(format!("Bearer {}", config.token))
             .map_err(|_| Error::Unauthenticated("the token contains a control character".into()))?;
         authorization.set_sensitive(true);
-        let tls = ClientTlsConfig::new()
-            .ca_certificate(Certificate::from_pem(&config.ca_certificate))
-            .domain_name(TLS_SERVER_NAME);
+        let tls =
+            ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&config.ca_certificate));
         Ok(Self { tls, authorization, status_channels: Default::default() })
     }
 
-    async fn open_channel(&self, address: &str) -> Result<GatewayClient<Channel>> {
+    /// The channel verifies the certificate's name again whenever it reconnects.
+    async fn open_channel(
+        &self,
+        address: &str,
+        expected_node: Option<NodeId>,
+    ) -> Result<GatewayClient<Channel>> {
+        let server_name = expected_node.map_or(TLS_SERVER_NAME.into(), format_node_tls_name);
         let connect = async {
             let endpoint = Endpoint::from_shared(format!("https://{address}"))?
                 .max_frame_size(vatwork_api::MAX_HTTP2_FRAME_BYTES);
-            endpoint.tls_config(self.tls.clone())?.connect().await
+            endpoint.tls_config(self.tls.clone().domain_name(server_name))?.connect().await
         };
         let channel = connect.await.map_err(|error| {
             let root_cause = std::iter::successors(error.source(), |&cause| cause.source()).last();
@@ -64,11 +69,13 @@ impl Transport for GrpcTransport {
     fn exchange_frames<'a>(
         &'a self,
         address: &'a str,
+        expected_node: Option<NodeId>,
         frames: BoxStream<'static, ClientFrame>,
     ) -> BoxFuture<'a, Result<ServerFrames>> {
         let request = self.authorize_request(EncodedFrames(frames));
         Box::pin(async move {
-            let response = self.open_channel(address).await?.exchange(request).await?;
+            let response =
+                self.open_channel(address, expected_node).await?.exchange(request).await?;
             let frames = response.into_inner().map(|frame| {
                 ServerFrame::try_from(frame?).map_err(|error| Error::Protocol(error.to_string()))
             });
@@ -79,20 +86,31 @@ impl Transport for GrpcTransport {
     fn get_topology<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Topology>> {
         Box::pin(async move {
             let request = self.authorize_request(proto::Empty {});
-            Ok(self.open_channel(address).await?.get_topology(request).await?.into_inner().into())
+            Ok(self
+                .open_channel(address, None)
+                .await?
+                .get_topology(request)
+                .await?
+                .into_inner()
+                .into())
         })
     }
 
-    fn get_node_status<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<NodeStatus>> {
+    fn get_node_status<'a>(
+        &'a self,
+        address: &'a str,
+        expected_node: NodeId,
+    ) -> BoxFuture<'a, Result<NodeStatus>> {
         Box::pin(async move {
             let request = self.authorize_request(proto::Empty {});
-            let open_channel = self.status_channels.lock().remove(address);
+            let channel_key = (expected_node, address.to_owned());
+            let open_channel = self.status_channels.lock().remove(&channel_key);
             let mut channel = match open_channel {
                 Some(channel) => channel,
-                None => self.open_channel(address).await?,
+                None => self.open_channel(address, Some(expected_node)).await?,
             };
             let status = channel.get_node_status(request).await?;
-            self.status_channels.lock().insert(address.to_owned(), channel);
+            self.status_channels.lock().insert(channel_key, channel);
             serde_json::from_str(&status.get_ref().json)
                 .map_err(|error| Error::Protocol(error.to_string()))
         })

@@ -13,6 +13,7 @@ use vatwork_types::engine::{
 use wasmtime::Trap;
 
 use crate::{
+    host_failure::describe_guest_error,
     imports::SYSCALL_HANDLER,
     instance::{EntryPoint, GuestInstance, InstancePool},
 };
@@ -72,7 +73,7 @@ impl FiberExecution {
                 let message = format!("{error:#} (in safe Rust, this is a stack overflow)");
                 ExecutionStatus::Trapped { message }
             }
-            (Err(error), _) => ExecutionStatus::Trapped { message: format!("{error:#}") },
+            (Err(error), _) => ExecutionStatus::Trapped { message: describe_guest_error(&error) },
         }
     }
 }

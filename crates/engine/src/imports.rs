@@ -10,7 +10,7 @@ use vatwork_abi::{
 use vatwork_types::engine::{SyscallFlow, SyscallHandler};
 use wasmtime::{Caller, Linker, Memory, ResourceLimiter, Result, bail, format_err};
 
-use crate::instrument::write_barrier::mark_cards;
+use crate::{host_failure::is_host_failure, instrument::write_barrier::mark_cards};
 
 /// Large enough for the largest body with its slots and names.
 pub(crate) const MAX_ENVELOPE_BYTES: usize = 2 * MAX_BODY_BYTES;
@@ -48,6 +48,11 @@ impl ResourceLimiter for GuestContext {
             bail!("memory_bytes={desired} exceeds the limit of {}", self.memory_limit_bytes);
         }
         Ok(true)
+    }
+
+    /// By default the guest would see -1, as it does for a growth past its own declared maximum.
+    fn memory_grow_failed(&mut self, error: wasmtime::Error) -> Result<()> {
+        if is_host_failure(&error) { Err(error) } else { Ok(()) }
     }
 
     fn table_growing(&mut self, _: usize, desired: usize, _: Option<usize>) -> Result<bool> {

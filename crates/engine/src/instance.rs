@@ -7,13 +7,14 @@ use vatwork_types::engine::ExecutionLimits;
 use wasmtime::{Global, Memory, Result, Store, TypedFunc, Val, error::Context, format_err};
 
 use crate::{
+    host_failure::is_host_failure,
     imports::{ArgumentUsage, GuestContext},
     instrument::write_barrier::{CARD_TABLE_NAME, drain_dirty_ranges},
     linking::LinkedModule,
     memory_image::MemoryImage,
 };
 
-const MAX_IDLE_INSTANCE_COUNT: usize = 32;
+pub(crate) const MAX_IDLE_INSTANCE_COUNT: usize = 32;
 const TRAP_QUERY_FUEL: u64 = 1000;
 
 /// An export that the engine calls.
@@ -143,7 +144,8 @@ impl GuestInstance {
         trap: wasmtime::Error,
         limits: ExecutionLimits,
     ) -> Result<()> {
-        let Some(export) = &self.is_decoding_arguments else { return Err(trap) };
+        let export = self.is_decoding_arguments.as_ref().filter(|_| !is_host_failure(&trap));
+        let Some(export) = export else { return Err(trap) };
         self.store.set_fuel(TRAP_QUERY_FUEL)?;
         let message = if self.is_exhausted_by_arguments(&trap, limits) {
             format!("the call exceeded a limit, over half of which its arguments used: {trap:#}")

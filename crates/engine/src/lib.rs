@@ -7,6 +7,7 @@
 mod defaults;
 mod engine;
 mod execution;
+mod host_failure;
 mod imports;
 mod instance;
 mod instrument;
@@ -17,6 +18,7 @@ mod module_cache;
 pub mod toolchain;
 
 pub use engine::WasmtimeEngine;
+pub use host_failure::{AddressSpaceError, check_address_space};
 pub use linking::{InvalidModule, describe_module};
 pub use machine_code::{
     COMPILER_FINGERPRINT,

@@ -18,6 +18,7 @@ use wasmtime::{InstancePre, Linker, Result, bail};
 use crate::{
     defaults::DefaultCollector,
     execution::{FiberExecution, poll_once},
+    host_failure::describe_guest_error,
     imports::{GuestContext, create_linker},
     instance::{EntryPoint, GuestInstance},
     instrument::instrument_module,
@@ -80,7 +81,8 @@ pub(crate) fn compile_module(
     wasm: &[u8],
     code_cache: Option<&CodeCache>,
 ) -> Result<CompiledModule, InvalidModule> {
-    let create_error = |error, manifest| InvalidModule { message: format!("{error:#}"), manifest };
+    let create_error =
+        |error, manifest| InvalidModule { message: describe_guest_error(&error), manifest };
     let linked = link_module(wasm, code_cache).map_err(|error| create_error(error, None))?;
     match (check_overflow_traps(&linked), read_manifest(&linked).map(Arc::new)) {
         (Ok(()), Ok(manifest)) => Ok(CompiledModule { linked, manifest }),

@@ -1,48 +1,18 @@
 //! The sandbox's limits and isolation, on modules written in the Wasm text format.
 
+mod modules;
+
 use std::rc::Rc;
 
+use modules::{assemble_module, create_manifest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vatwork_abi::{Durability, KindSpec, Manifest, Schema, TrapPolicy};
+use vatwork_abi::Manifest;
 use vatwork_engine::{CompileMode, ModuleCache, WasmtimeEngine, describe_module};
 use vatwork_types::{engine::*, hash_module};
 
 const LIMITS: ExecutionLimits =
     ExecutionLimits { total_fuel: 1_000_000, slice_fuel: 10_000, memory_bytes: 4 << 16 };
-
-fn create_manifest() -> Manifest {
-    let schema = Schema { name: "Root".into(), version: 1, oldest_version: 1, fields: vec![] };
-    Manifest {
-        name: "test".into(),
-        version: "1".into(),
-        root_kind: "Root".into(),
-        on_trap: TrapPolicy::Reject,
-        kinds: vec![KindSpec { schema, durability: Durability::Durable, methods: vec![] }],
-        handlers: vec![],
-        entry_schemas: vec![],
-        layouts: None,
-    }
-}
-
-fn assemble_module(manifest: &Manifest, definitions: &str, deliver_body: &str) -> Vec<u8> {
-    let manifest = postcard::to_stdvec(manifest).unwrap();
-    let escaped: String = manifest.iter().map(|byte| format!("\\{byte:02x}")).collect();
-    let text = format!(
-        r#"(module
-            (import "vatwork_v1" "read_input" (func $read_input (param i32)))
-            (import "vatwork_v1" "write_output" (func $write_output (param i32 i32)))
-            (import "vatwork_v1" "syscall" (func $syscall (param i32 i32) (result i32)))
-            (import "vatwork_v1" "panic" (func $panic (param i32 i32)))
-            {definitions}
-            (memory (export "memory") 1)
-            (data (i32.const 1024) "{escaped}")
-            (func (export "vatwork_describe") (call $write_output (i32.const 1024) (i32.const {})))
-            (func $deliver (export "vatwork_deliver") (param $length i32) {deliver_body}))"#,
-        manifest.len()
-    );
-    wat::parse_str(text).unwrap()
-}
 
 fn load_module(definitions: &str, deliver_body: &str) -> Rc<dyn GuestModule> {
     let wasm = assemble_module(&create_manifest(), definitions, deliver_body);

@@ -9,7 +9,7 @@ use vatwork_client::{
     Client, Error, Result,
     transport::{ServerFrames, Transport},
 };
-use vatwork_types::status::NodeStatus;
+use vatwork_types::{NodeId, status::NodeStatus};
 
 use crate::{
     Gateway,
@@ -72,6 +72,7 @@ impl Transport for LocalTransport {
     fn exchange_frames<'a>(
         &'a self,
         _: &'a str,
+        _: Option<NodeId>,
         frames: BoxStream<'static, ClientFrame>,
     ) -> BoxFuture<'a, Result<ServerFrames>> {
         let open_stream = || {
@@ -97,7 +98,7 @@ impl Transport for LocalTransport {
         })
     }
 
-    fn get_node_status<'a>(&'a self, _: &'a str) -> BoxFuture<'a, Result<NodeStatus>> {
+    fn get_node_status<'a>(&'a self, _: &'a str, _: NodeId) -> BoxFuture<'a, Result<NodeStatus>> {
         Box::pin(async move { Ok(self.get_gateway()?.0.backend.get_node_status().await) })
     }
 }

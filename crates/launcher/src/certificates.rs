@@ -7,7 +7,8 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, NameConstraints, SignatureAlgorithm,
 };
-use vatwork_node::{ClusterId, Member, format_node_tls_name};
+use vatwork_api::format_node_tls_name;
+use vatwork_node::{ClusterId, Member};
 use vatwork_types::NodeId;
 
 /// In a large cluster a node makes hundreds of handshakes, and P-384 takes over ten times the CPU.

@@ -31,7 +31,6 @@ pub use restart::exit_with_supervisor;
 pub use startup::run_node;
 pub use store::STORE_DIRECTORY_NAME;
 pub use tls::{
-    create_client_tls_config, create_crypto_provider, format_node_tls_name, load_recovery_token,
-    verify_node_certificate,
+    create_client_tls_config, create_crypto_provider, load_recovery_token, verify_node_certificate,
 };
 pub use vatwork_host::BuildFormats;

@@ -91,6 +91,7 @@ async fn serve_node(
     tls: TlsConfigs,
     formats: BuildFormats,
 ) -> Result<EventLoop> {
+    vatwork_engine::check_address_space(config.worker_count.get().into())?;
     let node = config.get_node();
     let (sender, events) = create_event_queue();
     forward_signals(sender.clone())?;

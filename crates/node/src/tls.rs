@@ -11,15 +11,10 @@ use rustls::{
     server::WebPkiClientVerifier,
     version::TLS13,
 };
-use vatwork_api::token::derive_recovery_token;
+use vatwork_api::{format_node_tls_name, token::derive_recovery_token};
 use vatwork_types::NodeId;
 
 use crate::{NodeConfig, code_exchange::CODE_PROTOCOL_NAME};
-
-/// The DNS name in a certificate that proves a node's ID to its peers. It is never resolved.
-pub fn format_node_tls_name(node: NodeId) -> String {
-    format!("node-{node}.vatwork")
-}
 
 pub(crate) fn get_server_name(node: NodeId) -> ServerName<'static> {
     format_node_tls_name(node).try_into().expect("the name is a valid DNS name")

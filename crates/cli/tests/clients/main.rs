@@ -15,6 +15,7 @@ mod limits;
 mod local_cluster;
 mod monitoring;
 mod multipliers;
+mod node_identity;
 mod outcomes;
 mod projects;
 mod recovery;

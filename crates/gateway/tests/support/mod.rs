@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use rustls::ServerConfig;
 use tokio::{net::TcpListener, sync::mpsc};
-use vatwork_api::{ClientConfig, TLS_SERVER_NAME, token::generate_token};
+use vatwork_api::{ClientConfig, TLS_SERVER_NAME, format_node_tls_name, token::generate_token};
 use vatwork_gateway::{Backend, ConnectionLimits, Gateway, RequestBatch};
 use vatwork_types::{
     NodeId, ShardId,
@@ -42,7 +42,11 @@ impl Backend for ChannelBackend {
 
 /// Starts a gateway with shards 0 to 2 and one token, which has `grant`.
 pub async fn start_gateway(grant: Grant) -> TestGateway {
-    let identity = rcgen::generate_simple_self_signed([TLS_SERVER_NAME.to_owned()]).unwrap();
+    let identity = rcgen::generate_simple_self_signed([
+        TLS_SERVER_NAME.to_owned(),
+        format_node_tls_name(NODE),
+    ])
+    .unwrap();
     #[allow(deprecated, reason = "ring is the only provider that is built")]
     let tls = ServerConfig::builder()
         .with_no_client_auth()

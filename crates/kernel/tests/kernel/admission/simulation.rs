@@ -42,6 +42,7 @@ impl Transport for MemoryTransport {
     fn exchange_frames<'a>(
         &'a self,
         _: &'a str,
+        _: Option<NodeId>,
         frames: BoxStream<'static, ClientFrame>,
     ) -> BoxFuture<'a, Result<ServerFrames>> {
         let (responses, receiver) = unbounded();
@@ -55,7 +56,7 @@ impl Transport for MemoryTransport {
         Box::pin(ready(Ok(Topology { source_node: NODE, nodes, ..Topology::default() })))
     }
 
-    fn get_node_status<'a>(&'a self, _: &'a str) -> BoxFuture<'a, Result<NodeStatus>> {
+    fn get_node_status<'a>(&'a self, _: &'a str, _: NodeId) -> BoxFuture<'a, Result<NodeStatus>> {
         unreachable!("no test asks for a node's status")
     }
 }
