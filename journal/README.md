@@ -44,6 +44,7 @@ open bugs.
 - [Alternating runs of the hub upgrade](design/headline-runs.md)
 - [Ten times the state and the load](design/headroom.md)
 - [Checking tens of millions of calls](design/history-checker.md)
+- [A host's failure is never a guest's outcome](design/host-failures.md)
 - [The two busiest nodes at ten times the load](design/hot-nodes.md)
 - [Mapping stateless HTTP requests onto sessions](design/http-api.md)
 - [Keys that outlast their session](design/idempotency-keys.md)
@@ -60,6 +61,7 @@ open bugs.
 - [Refusing the excess](design/load-shedding.md)
 - [Local clusters and process fault tests](design/local-clusters.md)
 - [Replacing a lost shard](design/lost-shards.md)
+- [Verifying which node answers](design/node-identity.md)
 - [A node's memory](design/node-memory.md)
 - [Review of the node, the clients and the benchmarks](design/node-review.md)
 - [Threads, sockets and memory of a node](design/node-threads.md)
@@ -71,6 +73,7 @@ open bugs.
 - [Checking upgrades against the layouts of live records](design/record-layouts.md)
 - [Recounting in bounded memory](design/recount.md)
 - [Recovering from a rolled-back or empty disk](design/recovery-rule.md)
+- [A command states its end state](design/repeated-commands.md)
 - [Memory over repeated runs](design/repeated-runs.md)
 - [Growing from one node, and removed nodes](design/replica-count.md)
 - [Creating, replacing and removing replicas](design/replica-membership.md)

@@ -55,6 +55,7 @@ class Cluster:
         self.proxy: subprocess.Popen | None = None
         self.config_path = directory / "client.toml"
         self.token = ""
+        self._deployed_components: dict[str, str] = {}
 
     async def create(
         self,
@@ -193,6 +194,13 @@ class Cluster:
 
     async def query_json(self, *arguments: object) -> Any:
         return (await self.run_command(*arguments, "--json")).parse_json()
+
+    async def deploy_name(self, name: str, module: Path, *arguments: object) -> Any:
+        """Returns the command's report. Replaces the component that this method last gave the name."""
+        flags = ["--replaces", self._deployed_components[name]] if name in self._deployed_components else []
+        report = await self.query_json("deploy", name, module, *arguments, *flags)
+        self._deployed_components[name] = report["component"]
+        return report
 
     async def get_status(self) -> dict | None:
         result = await self.run_command("cluster", "status", "--json", "--timeout", 5)

@@ -56,7 +56,7 @@ class Workload:
         for shard in [entry["shard"] for entry in await cluster.list_shards()][1:]:
             name = f"recorder-{shard}"
             arguments = json.dumps({"name": name, "spawner": [{"$ref": "spawner"}, module_hash]})
-            await cluster.query_json("deploy", name, module, arguments, "--shard", shard)
+            await cluster.deploy_name(name, module, arguments, "--shard", shard)
             self.shards[name] = shard
         self._python_client = await asyncio.to_thread(Client, cluster.config_path)
         session = (await self.http.send_expecting_success("sessions", {}))["session"]

@@ -202,7 +202,7 @@ async def run_name_rebinding(context: Context) -> None:
     await context.set_up(3, shard_count=3)
     cluster, http = context.cluster, context.workload.http
     module, arguments = context.module_directory / "recorder_v1.wasm", json.dumps({"name": "service"})
-    await cluster.query_json("deploy", "service", module, arguments, "--shard", 1)
+    await cluster.deploy_name("service", module, arguments, "--shard", 1)
     gateway = next(node for node in cluster.nodes[::-1] if node != 1)
     for index in range(5):
         await context.require_recovery("a pause")
@@ -210,7 +210,7 @@ async def run_name_rebinding(context: Context) -> None:
         context.record_fault(f"SIGSTOP node={gateway} while the name is bound again")
         cluster.pause_node(gateway)
         await cluster.query_json("terminate", "service")
-        await cluster.query_json("deploy", "service", module, arguments, "--shard", 1)
+        await cluster.deploy_name("service", module, arguments, "--shard", 1)
         cluster.resume_node(gateway)
         identifier = f"message-{index}"
         path = "components/service/send/append_operation"
@@ -233,7 +233,7 @@ async def run_name_rebinding_in_sweep(context: Context) -> None:
         await workload.http.send_once("components/recorder-1/call/get_log_length", node=node)
     await cluster.query_json("terminate", "recorder-1")
     module = context.module_directory / "recorder_v1.wasm"
-    await cluster.query_json("deploy", "recorder-1", module, json.dumps({"name": "new"}), "--shard", 2)
+    await cluster.deploy_name("recorder-1", module, json.dumps({"name": "new"}), "--shard", 2)
     deploy_s, stale_times_s = time.monotonic(), []
     while (elapsed_s := time.monotonic() - deploy_s) < 10:
         status, _ = await workload.http.send_once("components/recorder-1/call/get_log_length")
@@ -254,14 +254,16 @@ async def run_concurrent_deploys(context: Context) -> None:
     cluster = context.cluster
     module = context.module_directory / "stressor.wasm"
     for index in range(10):
-        deploys = asyncio.gather(*(cluster.run_command("deploy", f"service-{index}", module) for _ in range(3)))
+        deploys = asyncio.gather(
+            *(cluster.run_command("deploy", f"service-{index}", module, "--json") for _ in range(3))
+        )
         if index % 2:
             await asyncio.sleep(context.generator.uniform(0, 0.03))
             await faults.kill_node(context, (await cluster.get_shard_status(0))["leader"], 0.2)
         results = await deploys
         context.evidence["operations"] += len(results)
-        if [result.exit_code for result in results].count(0) != 1:
-            context.record_violation(f"deploy: expected one success, got {results}")
+        if len({result.parse_json()["component"] for result in results if result.exit_code == 0}) != 1:
+            context.record_violation(f"deploy: expected successes that report one component, got {results}")
         await context.require_recovery("a deploy")
     if unnamed := [summary for summary in await cluster.query_json("list") if not summary.get("name")]:
         context.record_violation(f"deploy: {len(unnamed)} components of failed deploys are running")

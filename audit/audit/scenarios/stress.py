@@ -239,7 +239,7 @@ async def reject_shared_promise(context: Context, call_count: int) -> None:
     await measure_phase(context, "loaded", 3)
     context.record_fault("upgrade of stressor-peer")
     upgrade = asyncio.create_task(
-        cluster.query_json("upgrade", "stressor-peer", context.module_directory / "stressor.wasm")
+        cluster.query_json("upgrade", "stressor-peer", context.module_directory / "stressor.wasm", "--restart")
     )
     await measure_phase(context, "stress", STRESS_DURATION_S)
     await upgrade

@@ -24,7 +24,7 @@ async def scenario():
         sessions = [await make_payment(cluster)]
         await cluster.query_json("terminate", "hub")
         if "--default-placement" in sys.argv and not IS_CONTROL:
-            print(await cluster.query_json("deploy", "hub", build_fixture()))
+            print(await cluster.deploy_name("hub", build_fixture()))
         else:
             await deploy_fixture(cluster, "hub", shard=1 if IS_CONTROL else 2)
         sessions.append(await make_payment(cluster))

@@ -296,7 +296,7 @@ class Workload:
         while self.is_running():
             name = generator.choice(NAMES)
             flags = ["--expected-incarnation", incarnations[name]]
-            result = await self.cluster.run_command("upgrade", name, build_fixture(), *flags)
+            result = await self.cluster.run_command("upgrade", name, build_fixture(), "--restart", *flags)
             self.history.assertions.append(("successful upgrade", "upgrade", result.exit_code == 0, result.stderr))
             if result.exit_code == 0:
                 incarnations[name] += 1

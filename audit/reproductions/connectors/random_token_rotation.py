@@ -210,7 +210,7 @@ class Workload:
             name = f"escrow-{next(self.counter)}"
             for command in (
                 ("deploy", name, build_fixture()),
-                ("upgrade", name, build_fixture()),
+                ("upgrade", name, build_fixture(), "--restart"),
                 ("suspend", name),
                 ("resume", name),
                 ("terminate", name),

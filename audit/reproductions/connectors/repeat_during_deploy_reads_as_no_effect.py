@@ -23,8 +23,9 @@ def is_definite_error(body: dict) -> bool:
     return "error" in body and not body["error"]["outcome_unknown"] and body["error"]["kind"] != "overloaded"
 
 
-async def repeat_during_deploy(cluster, key: str) -> list[dict]:
+async def repeat_during_deploy(cluster, key: str, predecessor: str) -> list[dict]:
     command = [BINARY, "deploy", DEPLOYED_NAME, build_fixture(), "--config", cluster.config_path]
+    command += [] if IS_CONTROL else ["--replaces", predecessor]
     deploy, repeats = await asyncio.create_subprocess_exec(*command), []
     while deploy.returncode is None:
         repeats.append(asyncio.create_task(send_payment(cluster, key)))
@@ -38,9 +39,10 @@ async def scenario():
         for index in range(1 if IS_CONTROL else MAX_ROUND_COUNT):
             key = f"invoice-{index}"
             receipt = await send_payment(cluster, key)
+            predecessor = (await cluster.query_json("inspect", "ledger"))["summary"]["component"]
             await cluster.query_json("terminate", "ledger")
             assert "result" in receipt and await send_payment(cluster, key) == receipt, receipt
-            bodies = await repeat_during_deploy(cluster, key)
+            bodies = await repeat_during_deploy(cluster, key, predecessor)
             print(collections.Counter(body.get("error", {}).get("kind", "result") for body in bodies))
             if errors := list(filter(is_definite_error, bodies)):
                 return [f"the payment ran, but {len(errors)} repeats got {errors[0]}"]

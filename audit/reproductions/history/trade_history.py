@@ -194,7 +194,7 @@ async def record_history(cluster, module):
     record = {"requests": [], "upgrades": [], "faults": [], "moved_repeats": []}
     module_hash = (await cluster.run_command("upload", module)).stdout.strip()
     for name, shard in [*((f"a{actor}", actor % 3 + 1) for actor in ACTORS), ("ledger", 1)]:
-        await cluster.query_json("deploy", name, module, "--shard", shard)
+        await cluster.deploy_name(name, module, "--shard", shard)
     peers = [{"$ref": f"root:a{actor}"} for actor in ACTORS]
     for actor in ACTORS:
         arguments = json.dumps({"peers": peers, "spawner": [{"$ref": "spawner"}, module_hash]})
@@ -240,7 +240,7 @@ async def record_history(cluster, module):
         former_requests.append(request := create_request("keyed", ["relay"]))
         record_response(request, await asyncio.to_thread(call_with_key, former_roots, request))
     await cluster.query_json("terminate", "ledger")
-    await cluster.query_json("deploy", "ledger", module, "--shard", 2)
+    await cluster.deploy_name("ledger", module, "--shard", 2)
     keyed_roots = await asyncio.to_thread(open_keyed_session)
     end_s = time.monotonic() + options.duration_s
 

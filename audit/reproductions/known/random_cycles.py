@@ -56,7 +56,10 @@ def inject_faults(cluster, end_s):
 def upgrade_components(cluster, module, end_s):
     generator, count = random.Random(options.seed), 0
     while time.monotonic() < end_s:
-        count += cluster.run_command("upgrade", f"n{generator.randrange(COMPONENT_COUNT)}", module).exit_code == 0
+        count += (
+            cluster.run_command("upgrade", f"n{generator.randrange(COMPONENT_COUNT)}", module, "--restart").exit_code
+            == 0
+        )
         time.sleep(2)
     return count
 

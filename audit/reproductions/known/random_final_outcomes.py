@@ -82,7 +82,7 @@ async def disturb_escrow(cluster, module) -> None:
     escrow = generator.choice(ESCROWS)
     if is_suspended := generator.random() < 0.4:
         await cluster.query_json("suspend", escrow)
-    await cluster.query_json("upgrade", escrow, module)
+    await cluster.query_json("upgrade", escrow, module, "--restart")
     await asyncio.sleep(generator.random() * 1.5)
     if is_suspended:
         await cluster.query_json("resume", escrow)

@@ -54,7 +54,7 @@ async def start_trade(client) -> None:
 
 
 async def upgrade_trader(cluster, module) -> None:
-    await cluster.query_json("upgrade", generator.choice(TRADERS), module)
+    await cluster.query_json("upgrade", generator.choice(TRADERS), module, "--restart")
     counts["upgrades"] += 1
     await asyncio.sleep(generator.random())
 

@@ -60,7 +60,9 @@ async def cycle_tree(cluster, module, settings) -> None:
     listing = await cluster.run_command("list", "--tree", name, "--json")
     members = [entry["component"] for entry in listing.parse_json()] if listing.exit_code == 0 else [name]
     await cluster.run_command("suspend", generator.choice(members))
-    upgrades = asyncio.gather(*(cluster.run_command("upgrade", generator.choice(members), module) for _ in range(2)))
+    upgrades = asyncio.gather(
+        *(cluster.run_command("upgrade", generator.choice(members), module, "--restart") for _ in range(2))
+    )
     await asyncio.sleep(generator.random() * 0.3)
     await cluster.query_json("terminate", name, "--tree", "--timeout", 120)
     listing = await cluster.run_command("list", "--json")

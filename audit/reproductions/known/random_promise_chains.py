@@ -43,7 +43,7 @@ def reproduce():
         call(contract, "pipeline_items", item_count=item_count)
         for name in names:
             if generator.random() < 0.2:
-                cluster.query_json("upgrade", name, module)
+                cluster.query_json("upgrade", name, module, "--restart")
         return contract, escrow, item_count, direct_count, steps, generator.random() * 0.5
 
     def finish_trade(trade):

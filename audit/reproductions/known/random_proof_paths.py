@@ -73,7 +73,7 @@ def reproduce() -> tuple[bool, str]:
             block_random_links()
             list(pool.map(run_trade, trades))
             time.sleep(fault_generator.choice([0.1, 1, 3.5, 4]))
-            commands = [cluster.start_command("upgrade", escrow, module) for escrow, *_ in trades[:3]]
+            commands = [cluster.start_command("upgrade", escrow, module, "--restart") for escrow, *_ in trades[:3]]
             commands += [cluster.start_command("suspend", escrow) for escrow, *_ in trades[2:6]]
             time.sleep(0.5)
             for node in [] if IS_CONTROL else fault_generator.sample(shard_nodes, fault_generator.randint(0, 4)):

@@ -34,13 +34,13 @@ def run_scenario():
     cluster = Cluster(node_count=6, shard_count=2)
     cluster.query_json("deploy", "ledger", module, "--shard", INTACT_SHARD)
 
-    def deploy_teller():
-        cluster.query_json("deploy", "teller", module, "--shard", LOST_SHARD)
+    def deploy_teller(*flags):
+        return cluster.query_json("deploy", "teller", module, "--shard", LOST_SHARD, *flags)["component"]
 
     def send_payment():
         return cluster.send_http("/v1/components/teller/call/record_entry", {"entry": "payment"}, key="invoice-17")
 
-    deploy_teller()
+    first_teller = deploy_teller()
     results = [send_payment()]
     time.sleep(3)
     if IS_CONTROL:
@@ -48,7 +48,7 @@ def run_scenario():
     else:
         lose_shard(cluster)
     results.append(send_payment())
-    deploy_teller()
+    deploy_teller("--replaces", first_teller)
     results.append(send_payment())
     time.sleep(1)
     is_denied = results[1][1].get("error", {}).get("outcome_unknown") is False

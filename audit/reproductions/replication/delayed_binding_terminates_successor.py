@@ -22,7 +22,7 @@ def count_bindings(sizes: list[int]) -> int:
 async def run_scenario() -> str:
     async with open_cluster(3, (), SelectiveProxyCluster, shard_count=1) as (cluster, _):
         cluster.should_hold = None if IS_CONTROL else lambda sizes: count_bindings(sizes) == 1
-        await cluster.query_json("deploy", NAME, COUNTER_MODULE)
+        first_component = (await cluster.query_json("deploy", NAME, COUNTER_MODULE))["component"]
         assert cluster.should_hold is None, "missed trigger: no chunk was held"
         await cluster.query_json("terminate", NAME)
 
@@ -32,7 +32,7 @@ async def run_scenario() -> str:
             return False
 
         cluster.should_hold, cluster.one_way_delay_s = release_before_binding, 0.05
-        result = await cluster.run_command("deploy", NAME, COUNTER_MODULE)
+        result = await cluster.run_command("deploy", NAME, COUNTER_MODULE, "--replaces", first_component)
         for command in (("audit",), ("list", "--all")):
             log_event((await cluster.run_command(*command)).stdout.replace(NAME, "NAME"))
         if result.exit_code != 0:

@@ -19,9 +19,6 @@ pub const CANCEL_SPAWN: &str = "cancel_spawn";
 pub const UPGRADE: &str = "upgrade";
 /// `Admin.cancel_upgrade(KeyArguments) -> null`: refuses later upgrades with this key.
 pub const CANCEL_UPGRADE: &str = "cancel_upgrade";
-/// `Admin.clear_upgrade_key(IncarnationArguments) -> null`: removes the key from the history record
-/// of the upgrade that started the incarnation.
-pub const CLEAR_UPGRADE_KEY: &str = "clear_upgrade_key";
 /// `Admin.terminate(TerminateArguments) -> null`
 pub const TERMINATE: &str = "terminate";
 /// `Admin.terminate_tree(TerminateArguments) -> null`: also ends every descendant. Operators only.
@@ -53,11 +50,6 @@ pub struct SpawnArguments {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyArguments {
     pub key: String,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IncarnationArguments {
-    pub incarnation: Incarnation,
 }
 
 /// What became of a spawn with a key.

@@ -20,8 +20,6 @@ pub enum Progress<'a> {
     Restarted(&'a anyhow::Error),
     /// The shard's stale replica, which is the only source of this report, is about to be deleted.
     Replacing(ShardId, &'a LossReport),
-    /// The request that completes this restore is about to be sent.
-    FinishingRestore(&'a crate::RestoreSummary),
 }
 
 #[derive(Clone, Copy)]

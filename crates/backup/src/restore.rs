@@ -21,7 +21,6 @@ use vatwork_types::{
         format_shard_key_prefix,
     },
     format::FormatVersion,
-    request::RequestError,
 };
 
 use crate::{
@@ -38,15 +37,6 @@ pub struct RestoreSummary {
     pub generation: u32,
     #[serde(flatten)]
     pub archive: ArchiveSummary,
-}
-
-/// The refusal of a cluster that is in use. `summary` has the cluster's generation, and so describes
-/// the earlier restore if that was of the same archive.
-#[derive(Debug, thiserror::Error)]
-#[error("{cause}")]
-pub struct ClusterInUse {
-    pub summary: RestoreSummary,
-    cause: anyhow::Error,
 }
 
 /// Changes nothing unless the archive is intact and the cluster has never had a component.
@@ -70,23 +60,13 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
     let generation = match cluster.send_request(ShardId::CONTROL, begin.clone()).await {
         Ok(Some(BackupResponse::Generation(generation))) => generation,
         Ok(response) => return Err(Error::from_unexpected_response(response).into()),
-        Err(cause) if is_conflict(&cause) => {
-            let summary = RestoreSummary { generation: map.generation, archive };
-            return Err(ClusterInUse { summary, cause }.into());
-        }
         Err(error) => return Err(error),
     };
     // The original cluster may have created a shard after the backup, so a shard that the archive
     // lacks needs the new generation too.
     let shards = create_shards(&restore, generation, &header.shards).await?;
     // If another run has finished the restore meanwhile, `shards` can have one that is in use.
-    match cluster.send_request(ShardId::CONTROL, begin).await {
-        Err(cause) if is_conflict(&cause) => {
-            let summary = RestoreSummary { generation, archive };
-            return Err(ClusterInUse { summary, cause }.into());
-        }
-        result => result?,
-    };
+    cluster.send_request(ShardId::CONTROL, begin).await?;
     restore.broadcast_step(&shards, RestoreStep::Begin { generation }).await?;
     restore
         .load_chunks(BatchReader::new(&mut reader, header.shards.len(), tokens.get_clients()))
@@ -103,14 +83,8 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
         restore.run_step(shard, RestoreStep::Finish).await
     };
     try_join_all(shards.iter().map(resume_shard)).await?;
-    let summary = RestoreSummary { generation, archive };
-    (cluster.report_progress)(Progress::FinishingRestore(&summary));
     restore.run_step(ShardId::CONTROL, RestoreStep::Finish).await?;
-    Ok(summary)
-}
-
-fn is_conflict(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::Refused(RequestError::Conflict { .. })))
+    Ok(RestoreSummary { generation, archive })
 }
 
 /// Two restores of one archive know nothing of each other, so only chance can separate them.

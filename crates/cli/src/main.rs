@@ -4,7 +4,6 @@ mod commands;
 mod connection;
 mod input;
 mod output;
-mod run_marker;
 mod runtime;
 
 use std::{io, process::ExitCode};

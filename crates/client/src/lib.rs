@@ -45,7 +45,7 @@ pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
 pub use numbering::NextSequence;
 pub use operator::{
-    ClusterSurvey, Deployment, DeploymentOutcome, EncodedArguments, Operator,
+    ClusterSurvey, Deployment, DeploymentIdentity, DeploymentOutcome, EncodedArguments, Operator,
     SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments, collect_pages,
 };
 pub use pending::Pending;

@@ -251,8 +251,9 @@ pub struct NameReservation {
     /// Changes with each exchange.
     pub key: String,
     pub spawn_key: String,
-    /// The caller has the result, and may have reported success without finishing.
+    /// Has no meaning. It is part of the stored row and of the published control protocol.
     pub is_reported: bool,
+    /// The spawn has failed, or its component has the name.
     pub is_finished: bool,
     /// Equal for deployments that repeat each other.
     pub fingerprint: Option<String>,

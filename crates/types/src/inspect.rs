@@ -263,7 +263,7 @@ pub struct UpgradeRecord {
     /// For a committed upgrade, how long neither version could receive a delivery: from the leader's
     /// last clock reading before the switch to its first one after it.
     pub pause_us: Option<u64>,
-    /// The request's key, until it is cleared.
+    /// The request's key.
     #[serde(default)]
     pub key: Option<String>,
     /// The traps of the incarnation that this record started. Set when the incarnation ends.

@@ -7,21 +7,18 @@ use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use vatwork_backup::{
-    ArchiveSummary, AuditReport, Cluster, ClusterInUse, LossReport, Progress, RestoreSummary,
-    recount_archive, recount_cluster, replace_shards, restore_backup, write_backup,
+    ArchiveSummary, AuditReport, Cluster, LossReport, Progress, recount_archive, recount_cluster,
+    replace_shards, restore_backup, write_backup,
 };
 use vatwork_types::ShardId;
 
 use crate::{
     connection::ConnectionOptions,
     output::{OutputOptions, Text, escape_controls, format_list, format_time},
-    run_marker::RunMarker,
 };
 
 /// See `journal/design/backup.md`.
 const DEFAULT_READ_MIB_PER_S: NonZeroU32 = NonZeroU32::new(8).unwrap();
-/// A later `restore` is more likely an attempt to return to the backup than a repetition.
-const MAX_RESTORE_REPETITION_DELAY: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 struct RateOption {
@@ -131,23 +128,11 @@ pub fn run_backup(BackupArguments { rate, archive }: BackupArguments) -> Result<
 
 pub fn run_restore(ArchiveArguments { file, output, connection }: ArchiveArguments) -> Result<()> {
     let summary = run_transfer(&connection, DEFAULT_READ_MIB_PER_S, async |cluster| {
-        restore_backup(cluster, &file).await.or_else(accept_restore_repetition)
+        restore_backup(cluster, &file).await
     })?;
     let archive = describe_archive(&summary.archive);
     let text = format!("Restored {archive} in generation {}", summary.generation);
-    output.print_summary(&summary, text)?;
-    RunMarker::for_restore(&summary).remove_file()
-}
-
-/// Succeeds if `error` refuses a restore that a recent run on this machine finished without reporting.
-fn accept_restore_repetition(error: anyhow::Error) -> Result<RestoreSummary> {
-    let refusal: ClusterInUse = error.downcast()?;
-    let age = RunMarker::for_restore(&refusal.summary).get_age();
-    ensure!(age.is_some_and(|age| age <= MAX_RESTORE_REPETITION_DELAY), refusal);
-    eprintln!(
-        "An interrupted run of this command has finished the restore; this one changes nothing"
-    );
-    Ok(refusal.summary)
+    output.print_summary(&summary, text)
 }
 
 pub fn run_recount(arguments: RecountArguments) -> Result<()> {
@@ -217,7 +202,6 @@ fn run_transfer<T>(
             spinner.suspend(|| eprintln!("Replacing shard {shard}, which loses {components}"));
         }
         Progress::Replacing(..) => {}
-        Progress::FinishingRestore(summary) => RunMarker::for_restore(summary).create_file(),
     };
     let request_timeout = Duration::from_secs(connection.timeout);
     connection.run_without_timeout(async |operator| {

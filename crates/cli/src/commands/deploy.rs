@@ -3,12 +3,15 @@
 use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Result, ensure};
+use serde::Serialize;
 use serde_json::json;
-use vatwork_abi::services::Placement;
-use vatwork_client::{DeploymentOutcome, EncodedArguments, Error, Operator, SpawnOptions};
-use vatwork_types::{ComponentId, ShardId, hash_module, request::RequestError};
+use vatwork_abi::{ModuleHash, services::Placement};
+use vatwork_client::{
+    Deployment, DeploymentIdentity, DeploymentOutcome, EncodedArguments, Operator, SpawnOptions,
+};
+use vatwork_types::{ComponentId, ShardId, hash_module};
 
-use crate::{connection::ConnectionOptions, input, output::OutputOptions, run_marker::RunMarker};
+use crate::{connection::ConnectionOptions, input, output::OutputOptions};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,6 +32,27 @@ pub struct Arguments {
     /// Give the component a shard of its own
     #[arg(long, conflicts_with = "shard")]
     dedicated: bool,
+    /// Take the name from this terminated or lost component
+    #[arg(long, value_name = "COMPONENT_ID")]
+    replaces: Option<ComponentId>,
+}
+
+#[derive(Serialize)]
+struct Report<'a> {
+    name: &'a str,
+    component: ComponentId,
+    module: ModuleHash,
+    shard: ShardId,
+    /// An earlier, equal run has created `component`.
+    is_repetition: bool,
+    is_live: bool,
+}
+
+impl<'a> Report<'a> {
+    fn new(name: &'a str, component: ComponentId, module: ModuleHash) -> Self {
+        let shard = component.shard;
+        Self { name, component, module, shard, is_repetition: false, is_live: true }
+    }
 }
 
 #[derive(clap::Args)]
@@ -66,14 +90,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let (wasm, manifest) = input::read_module(&upload.module)?;
     let start_arguments = input::read_arguments(&arguments.arguments)?;
     let (module, placement) = (hash_module(&wasm), (arguments.shard, arguments.dedicated));
-    let fingerprint = input::compute_fingerprint(&(module, &start_arguments, &labels, placement));
-    let start_deployment = async |operator: &Operator| -> Result<_> {
-        match operator.check_name_is_available(name).await {
-            Ok(None) => {}
-            Ok(Some(_)) => retract_failed_report(operator, name).await?,
-            // A repetition continues, so that it finishes the reservation.
-            Err(_) if operator.is_deployment_unfinished(name, &fingerprint).await? => {}
-            Err(error) => return Err(error.into()),
+    let replaces = arguments.replaces;
+    let fingerprint =
+        input::compute_fingerprint(&(module, &start_arguments, &labels, placement, replaces));
+    let identity = DeploymentIdentity { name, replaces, fingerprint: Some(&fingerprint) };
+    upload.connection.run_command(async |operator| {
+        // A refused or repeated run uploads nothing, and adds no dedicated shard.
+        if let Some(component) = operator.find_deployment(identity).await? {
+            return arguments.report_repetition(operator, component, module).await;
         }
         operator.upload_module(wasm).await?;
         let shard = arguments.select_shard(operator).await?;
@@ -82,60 +106,43 @@ pub fn run(arguments: Arguments) -> Result<()> {
             EncodedArguments(input::resolve_references(operator, &session, start_arguments).await?);
         let options =
             SpawnOptions { labels, placement: Placement::Shard(shard.0), session: Some(session) };
-        Ok(operator
-            .deploy_with_fingerprint(name, module, &start_arguments, options, Some(fingerprint))
-            .await?)
-    };
-    let connection = &upload.connection;
-    connection.run_without_timeout(async |operator| {
-        let (outcome, reservation) = connection.apply_timeout(start_deployment(operator)).await?;
-        let component = match outcome {
-            DeploymentOutcome::Created(deployment) => deployment.component,
+        match operator.deploy_once(identity, module, &start_arguments, options).await? {
+            DeploymentOutcome::Created(Deployment { component, .. }) => {
+                upload.output.print_summary(
+                    &Report::new(name, component, module),
+                    format_args!(
+                        "Deployed {name} as {component}: {} {}, module {module:.12}",
+                        manifest.name, manifest.version
+                    ),
+                )
+            }
             DeploymentOutcome::Repeated(component) => {
-                eprintln!("Another run of this command has created {component}");
-                component
+                arguments.report_repetition(operator, component, module).await
             }
-        };
-        upload.output.print_summary(
-            &json!({"name": name, "component": component, "module": module, "shard": component.shard}),
-            format_args!(
-                "Deployed {name} as {component}: {} {}, module {module:.12}",
-                manifest.name, manifest.version
-            ),
-        )?;
-        let marker = RunMarker::for_deployment(&reservation.key);
-        marker.create_file();
-        let reservation =
-            connection.apply_timeout(operator.mark_deployment_reported(name, reservation)).await?;
-        marker.remove_file()?;
-        match connection.apply_timeout(operator.finish_deployment(name, reservation)).await {
-            // The request may still commit, and a retry would then be a new deployment.
-            Err(error) if !is_conflict(&error) => {
-                eprintln!(
-                    "warning: the deployment is complete, but the next run of this command may \
-                     count as its repetition: {error}"
-                );
-                Ok(())
-            }
-            result => result,
         }
     })
 }
 
-/// Lets this run repeat one of this machine that failed while it marked its reservation as reported.
-async fn retract_failed_report(operator: &Operator, name: &str) -> Result<()> {
-    let has_failed = |key: &str| RunMarker::for_deployment(key).get_age().is_some();
-    match operator.retract_deployment_report(name, has_failed).await? {
-        Some(key) => RunMarker::for_deployment(&key).remove_file(),
-        None => Ok(()),
-    }
-}
-
-fn is_conflict(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::Refused(RequestError::Conflict { .. })))
-}
-
 impl Arguments {
+    async fn report_repetition(
+        &self,
+        operator: &Operator,
+        component: ComponentId,
+        module: ModuleHash,
+    ) -> Result<()> {
+        let (name, is_live) = (&self.name, operator.is_live(component).await?);
+        let status = match is_live {
+            true => "is live".to_owned(),
+            false => format!("has ended; to create another, pass --replaces {component}"),
+        };
+        self.upload.output.print_summary(
+            &Report { is_repetition: true, is_live, ..Report::new(name, component, module) },
+            format_args!(
+                "Nothing to do: an equal run deployed {name} as {component}, which {status}"
+            ),
+        )
+    }
+
     async fn select_shard(&self, operator: &Operator) -> Result<ShardId> {
         Ok(match self.shard {
             Some(shard) => ShardId(shard),

@@ -1,7 +1,7 @@
 //! `vatwork upgrade` and `vatwork rollback`
 //!
-//! The upgrade's history record keeps the command's fingerprint as its key until the command has
-//! printed its result. A command that finds its own fingerprint there repeats an interrupted one.
+//! The history record of an upgrade has the command's fingerprint as its key. A command that finds
+//! its own on the current incarnation has reached its end state, and changes nothing.
 
 use std::path::PathBuf;
 
@@ -24,12 +24,17 @@ use crate::{
     output::Text,
 };
 
+const ROLLBACK_KEY_PREFIX: &str = "rollback-";
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     component: ComponentOptions,
     /// The new version's .wasm file
     module: PathBuf,
+    /// Upgrade even if an equal command started the current incarnation
+    #[arg(long)]
+    restart: bool,
     #[command(flatten)]
     switch: SwitchOptions,
 }
@@ -38,7 +43,7 @@ pub struct Arguments {
 pub struct RollbackArguments {
     #[command(flatten)]
     component: ComponentOptions,
-    /// Return to the module of this incarnation, which `inspect` lists [default: the previous one]
+    /// Return to the module of this incarnation, which `inspect` lists [default: undo the latest upgrade]
     #[arg(long, value_name = "INCARNATION")]
     to: Option<Incarnation>,
     #[command(flatten)]
@@ -72,7 +77,7 @@ struct Report {
     impact: Option<Impact>,
 }
 
-/// What an earlier, interrupted run of the same command did.
+/// What an earlier run of the same command did.
 #[derive(Serialize)]
 struct RepetitionReport {
     component: ComponentId,
@@ -87,7 +92,10 @@ enum SwitchOutcome {
 }
 
 enum ModuleSource {
-    Wasm(Vec<u8>),
+    Wasm {
+        wasm: Vec<u8>,
+        is_restart: bool,
+    },
     /// `None` stands for the previous incarnation.
     History(Option<Incarnation>),
 }
@@ -101,7 +109,8 @@ enum ModuleChoice {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let (wasm, _) = input::read_module(&arguments.module)?;
-    switch_module(&arguments.component, ModuleSource::Wasm(wasm), arguments.switch)
+    let source = ModuleSource::Wasm { wasm, is_restart: arguments.restart };
+    switch_module(&arguments.component, source, arguments.switch)
 }
 
 pub fn run_rollback(arguments: RollbackArguments) -> Result<()> {
@@ -116,39 +125,24 @@ fn switch_module(
     let SwitchOptions { arguments, dry_run, allow_removed_methods, expected_incarnation } = switch;
     let options = UpgradeOptions { dry_run, allow_removed_methods, expected_incarnation };
     let arguments = input::read_arguments(&arguments)?;
-    let connection = &target.connection;
-    connection.run_without_timeout(async |operator| {
-        let outcome = perform_switch(operator, &target.name, source, arguments, options);
-        let (print_result, component, incarnation) = match connection.apply_timeout(outcome).await?
-        {
+    let ComponentOptions { name, output, connection } = target;
+    let remedy = match source {
+        ModuleSource::Wasm { .. } => "to start that module once more, pass --restart",
+        ModuleSource::History(_) => "to return to another module, pass --to",
+    };
+    connection.run_command(async |operator| {
+        match perform_switch(operator, name, source, arguments, options).await? {
             SwitchOutcome::Performed(report) => {
-                let describe = |text: &mut Text| describe_report(text, &target.name, &report);
-                (
-                    target.output.print_report(&report, describe),
-                    report.component,
-                    report.upgrade.incarnation,
-                )
+                output.print_report(&report, |text| describe_report(text, name, &report))
             }
-            SwitchOutcome::Repeated(
-                report @ RepetitionReport { component, module, incarnation, .. },
-            ) => {
+            SwitchOutcome::Repeated(report @ RepetitionReport { module, incarnation, .. }) => {
                 let summary = format!(
-                    "An interrupted run of this command already upgraded {} to incarnation \
-                     {incarnation}: module {module:.12}",
-                    target.name
+                    "Nothing to do: an earlier run already upgraded {name} to incarnation \
+                     {incarnation}, module {module:.12}; {remedy}"
                 );
-                (target.output.print_summary(&report, summary), component, incarnation)
+                output.print_summary(&report, summary)
             }
-        };
-        let clear_key = operator.clear_upgrade_key(component, incarnation);
-        if !dry_run && (print_result.is_err() || connection.apply_timeout(clear_key).await.is_err())
-        {
-            eprintln!(
-                "warning: the upgrade is complete, but the next run of this command may count as \
-                 its repetition; pass --expected-incarnation {incarnation} to upgrade again"
-            );
         }
-        print_result
     })
 }
 
@@ -161,11 +155,23 @@ async fn perform_switch(
 ) -> Result<SwitchOutcome> {
     let component = resolve_component(operator, name).await?;
     let UpgradeOptions { dry_run, expected_incarnation, .. } = options;
+    let is_restart = matches!(source, ModuleSource::Wasm { is_restart: true, .. });
     let choice = match source {
-        ModuleSource::Wasm(wasm) => ModuleChoice::Uploaded(operator.upload_module(wasm).await?),
+        ModuleSource::Wasm { wasm, .. } => {
+            ModuleChoice::Uploaded(operator.upload_module(wasm).await?)
+        }
         ModuleSource::History(incarnation) => ModuleChoice::History(incarnation),
     };
-    let key = Some(input::compute_fingerprint(&(choice, &arguments)));
+    let fingerprint = input::compute_fingerprint(&(choice, &arguments));
+    let key = match choice {
+        ModuleChoice::Uploaded(_) => fingerprint,
+        ModuleChoice::History(_) => format!("{ROLLBACK_KEY_PREFIX}{fingerprint}"),
+    };
+    // After any rollback, the previous module is the one that was undone.
+    let is_end_state = |stored_key: &str| match choice {
+        ModuleChoice::History(None) => stored_key.starts_with(ROLLBACK_KEY_PREFIX),
+        _ => stored_key == key && !is_restart,
+    };
     let session = operator.get_pool().get_session(component.shard).await?;
     let arguments =
         EncodedArguments(input::resolve_references(operator, &session, arguments).await?);
@@ -173,8 +179,8 @@ async fn perform_switch(
     loop {
         let details = operator.get_component(component).await?;
         let ComponentSummary { module, incarnation, .. } = details.summary;
-        if !dry_run
-            && details.find_start(incarnation).is_some_and(|record| record.key == key)
+        let stored_key = details.find_start(incarnation).and_then(|record| record.key.as_deref());
+        if stored_key.is_some_and(is_end_state)
             && pinned_incarnation.is_none_or(|expected| expected == incarnation - 1)
         {
             let report = RepetitionReport { component, is_repetition: true, module, incarnation };
@@ -188,7 +194,8 @@ async fn perform_switch(
         // replace this incarnation.
         let expected = pinned_incarnation.unwrap_or(incarnation);
         let options = UpgradeOptions { expected_incarnation: Some(expected), ..options.clone() };
-        let result = operator.upgrade_with_key(component, module, &arguments, options, key.clone());
+        let result =
+            operator.upgrade_with_key(component, module, &arguments, options, Some(key.clone()));
         let upgrade = match result.await {
             Err(Error::Service(ServiceError::IncarnationMismatch { .. }))
                 if expected == incarnation =>

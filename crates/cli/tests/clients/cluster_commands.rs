@@ -160,7 +160,8 @@ fn forced_recovery_restarts_a_shard_from_its_last_replica() {
 fn replacing_a_stale_shard_keeps_the_data_of_the_others() {
     let cluster = TestCluster::start(6);
     cluster.run("deploy kept counter_v1.wasm --shard 1");
-    cluster.run("deploy lost counter_v1.wasm --shard 2");
+    let lost_component =
+        cluster.run_json("deploy lost counter_v1.wasm --shard 2")["component"].take();
     cluster.run("deploy suspended counter_v1.wasm --shard 2");
     cluster.run("suspend suspended");
     // Without node 5, the commit needs the replica on node 6.
@@ -198,7 +199,8 @@ fn replacing_a_stale_shard_keeps_the_data_of_the_others() {
     let error = runtime.block_on(call_across_shards()).unwrap_err();
     assert_contains(&error.to_string(), "a shard lost its state");
     cluster.assert_failure("call lost get", "was lost with the state of shard=2");
-    cluster.run("deploy lost counter_v1.wasm --shard 2");
+    let flag = format!("--replaces {}", lost_component.as_str().unwrap());
+    cluster.run(&format!("deploy lost counter_v1.wasm --shard 2 {flag}"));
     assert_eq!(runtime.block_on(call_across_shards()).unwrap(), 0);
     assert_eq!(cluster.run("call kept get"), "3");
     assert_eq!(cluster.run_json("recount")["mismatch_count"], 0);

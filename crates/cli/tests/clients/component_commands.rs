@@ -14,7 +14,8 @@ fn counter_keeps_its_state_through_upgrade_and_rollback() {
     cluster.assert_failure("call counter reset", r#"has no method "reset""#);
     let upgrade = "upgrade counter counter_v2.wasm --expected-incarnation 1";
     assert_eq!(cluster.run_json(upgrade)["incarnation"], 2);
-    cluster.assert_failure(upgrade, "current incarnation=2");
+    let stale_upgrade = "upgrade counter counter_v1.wasm --expected-incarnation 1";
+    cluster.assert_failure(stale_upgrade, "current incarnation=2");
     assert_contains(&cluster.run("inspect counter"), "reset() -> u64");
 
     cluster.assert_failure("rollback counter", "reset");
@@ -33,7 +34,7 @@ fn name_is_reusable_only_after_termination() {
     cluster.assert_failure("call counter get", "has terminated");
     assert_contains(&cluster.run("inspect counter"), "terminated: retired");
 
-    cluster.run("deploy counter counter_v1.wasm");
+    cluster.redeploy("counter", "counter_v1.wasm");
     assert_eq!(cluster.run("call counter get"), "0");
     assert_eq!(cluster.run_json("list")[0]["name"], "counter");
     assert_eq!(cluster.run_json("list --label tier=gold"), json!([]));
@@ -274,7 +275,7 @@ fn rollback_after_a_repeated_upgrade_needs_the_incarnation() {
     cluster.run("deploy counter counter_v1.wasm");
     let first_module =
         cluster.run_json("upgrade counter counter_v2.wasm")["previous_module"].take();
-    cluster.run("upgrade counter counter_v2.wasm");
+    cluster.run("upgrade counter counter_v2.wasm --restart");
     cluster.assert_failure("rollback counter", "incarnation=2 ran the current module too");
     cluster.assert_failure("rollback counter --to 9", "no incarnation=9");
     let report = cluster.run_json("rollback counter --to 1 --allow-removed-methods");

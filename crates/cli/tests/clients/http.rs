@@ -157,7 +157,7 @@ fn redeployed_name_reaches_the_new_component() {
     );
     cluster.run("terminate service");
     assert_eq!(client.post_json(path, json!({"stock": 1}), 410)["error"]["kind"], "terminated");
-    cluster.run("deploy service counter_v1.wasm");
+    cluster.redeploy("service", "counter_v1.wasm");
     wait_until(|| client.send_request("POST", "components/service/call/get", &[]).0 == 200);
 }
 

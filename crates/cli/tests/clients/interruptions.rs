@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, fs::File};
 
 use vatwork_abi::services::{self, SpawnArguments};
 use vatwork_client::{
-    Capability, NoArguments, Operator, Placement, Reference, ShardId, SpawnOptions,
+    Capability, DeploymentIdentity, DeploymentOutcome, NoArguments, Operator, Placement, Reference,
+    ShardId, SpawnOptions,
     types::control::{ControlRequest, ControlResponse, NameReservation},
 };
 
@@ -21,22 +22,30 @@ fn get_incarnation(cluster: &TestCluster) -> u64 {
 }
 
 #[test]
-fn repeated_upgrade_or_rollback_takes_effect_once_unless_the_first_printed_its_result() {
+fn repeated_upgrade_or_rollback_takes_effect_once() {
     let cluster = TestCluster::start(1);
     cluster.run("deploy counter counter_v1.wasm");
-    let commands = ["upgrade counter counter_v2.wasm", "rollback counter --allow-removed-methods"];
-    for (command, incarnation) in commands.into_iter().zip(2..) {
+    let (upgrade, rollback) =
+        ("upgrade counter counter_v2.wasm", "rollback counter --allow-removed-methods");
+    for (command, incarnation) in [upgrade, rollback].into_iter().zip(2..) {
         run_without_output(&cluster, command);
         assert_eq!(get_incarnation(&cluster), incarnation);
         run_without_output(&cluster, command);
-        assert_contains(&cluster.run(command), "already upgraded");
+        for flag in ["", "", " --dry-run"] {
+            assert_contains(&cluster.run(&format!("{command}{flag}")), "already upgraded");
+        }
         assert_eq!(get_incarnation(&cluster), incarnation);
     }
-    assert_contains(&cluster.run(commands[1]), "Upgraded counter to incarnation 4");
-
-    run_without_output(&cluster, commands[0]);
-    let report = cluster.run(&format!("{} --expected-incarnation 5", commands[0]));
-    assert_contains(&report, "Upgraded counter to incarnation 6");
+    let assert_incarnation = |command: &str, incarnation: u64| {
+        assert_eq!(cluster.run_json(command)["incarnation"], incarnation, "{command}");
+    };
+    assert_incarnation("rollback counter --to 2", 4);
+    assert_incarnation("rollback counter --to 2", 4);
+    assert_incarnation(rollback, 4);
+    assert_incarnation(upgrade, 5);
+    assert_incarnation(&format!("{upgrade} --expected-incarnation 5"), 6);
+    assert_incarnation(&format!("{upgrade} --expected-incarnation 5"), 6);
+    assert_incarnation(&format!("{upgrade} --restart"), 7);
 }
 
 /// The first step of a deployment, with `name` as the key of its spawn. Returns whether it was stored.
@@ -75,7 +84,7 @@ async fn deployment_completes_or_cancels_an_interrupted_one() {
     let operator = Operator::new(&cluster.connect().await);
     reserve_name(&operator, "spawned").await;
     assert!(spawn_with_key(&cluster, &operator, "spawned").await);
-    cluster.assert_failure("deploy spawned counter_v2.wasm", "an earlier deployment created");
+    cluster.assert_failure("deploy spawned counter_v2.wasm", "already bound");
 
     reserve_name(&operator, "delayed").await;
     cluster.run("deploy delayed counter_v1.wasm");
@@ -96,44 +105,53 @@ fn repeated_deployment_reports_the_first_component_even_if_that_has_terminated()
     let first_component = cluster.run_json("list")[0]["component"].take();
     cluster.run("terminate counter");
     run_without_output(&cluster, command);
-    assert_eq!(cluster.run_json(command)["component"], first_component);
-    assert_ne!(cluster.run_json(command)["component"], first_component);
+    let report = cluster.run_json(command);
+    assert_eq!((&report["component"], &report["is_live"]), (&first_component, &false.into()));
+    let flag = format!("--replaces {}", first_component.as_str().unwrap());
+    assert_contains(&cluster.run(command), &flag);
+    cluster.assert_failure("deploy counter counter_v2.wasm", &flag);
+    assert_eq!(cluster.run_json("list").as_array().unwrap().len(), 0);
 }
 
 #[test]
-fn repeated_deployment_finishes_the_reservation_of_a_bound_name() {
+fn replacement_needs_the_ended_holder_of_the_name_and_takes_effect_once() {
     let cluster = TestCluster::start(1);
     let command = "deploy counter counter_v1.wasm --dedicated";
     run_without_output(&cluster, command);
     let first_component = cluster.run_json("list")[0]["component"].take();
-    cluster.assert_failure("deploy counter counter_v2.wasm", "already bound");
     assert_eq!(cluster.run_json(command)["component"], first_component);
-    cluster.assert_failure(command, "already bound");
+    let flag = format!("--replaces {}", first_component.as_str().unwrap());
+    let replacement = format!("{command} {flag}");
+    cluster.assert_failure("deploy counter counter_v2.wasm", "already bound");
+    cluster.assert_failure(&replacement, "already bound");
+    cluster.assert_failure(&format!("deploy other counter_v1.wasm {flag}"), "is unused");
+
     cluster.run("terminate counter");
-    assert_ne!(cluster.run_json(command)["component"], first_component);
+    let second_component = cluster.run_json(&replacement)["component"].take();
+    assert_ne!(second_component, first_component);
+    cluster.run("terminate counter");
+    assert_eq!(cluster.run_json(&replacement)["component"], second_component);
+    cluster.assert_failure(command, second_component.as_str().unwrap());
+    assert_eq!(cluster.run_json("list").as_array().unwrap().len(), 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_the_last_of_concurrent_equal_deployments_finishes() {
+async fn concurrent_equal_deployments_create_one_component() {
     let cluster = TestCluster::start(1);
     let operator = Operator::new(&cluster.connect().await);
     let module = cluster.run("upload counter_v1.wasm").parse().unwrap();
-    let start_deployment = async || {
-        let (options, fingerprint) = (SpawnOptions::default(), Some("equal".to_owned()));
-        let deployment = operator.deploy_with_fingerprint(
-            "counter",
-            module,
-            &NoArguments {},
-            options,
-            fingerprint,
-        );
-        deployment.await.unwrap().1
+    let identity =
+        DeploymentIdentity { name: "counter", replaces: None, fingerprint: Some("equal") };
+    let deploy_until_success = async |_| loop {
+        match operator.deploy_once(identity, module, &NoArguments {}, SpawnOptions::default()).await
+        {
+            Ok(DeploymentOutcome::Created(deployment)) => break deployment.component,
+            Ok(DeploymentOutcome::Repeated(component)) => break component,
+            Err(error) => assert_contains(&error.to_string(), "has taken over"),
+        }
     };
-    let (first, second) = (start_deployment().await, start_deployment().await);
-    for reservation in [&first, &second, &first] {
-        let result = operator.finish_deployment("counter", reservation.clone()).await;
-        assert_eq!(result.is_ok(), *reservation == second, "result={result:?}");
-    }
+    let components = futures::future::join_all((0..3).map(deploy_until_success)).await;
+    assert_eq!(components, [operator.list_names().await.unwrap()["counter"]; 3]);
     assert_eq!(cluster.run_json("list").as_array().unwrap().len(), 1);
 }
 
@@ -142,28 +160,4 @@ async fn delayed_reservation_is_not_stored_after_its_deployment_has_finished() {
     let cluster = TestCluster::start(1);
     cluster.run("deploy counter counter_v1.wasm");
     assert!(!reserve_name(&Operator::new(&cluster.connect().await), "counter").await);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn reported_deployment_is_repeated_only_while_its_component_is_live() {
-    let cluster = TestCluster::start(1);
-    let operator = Operator::new(&cluster.connect().await);
-    let module = cluster.run("upload counter_v1.wasm").parse().unwrap();
-    let start_deployment = async |fingerprint: &str| {
-        let (options, fingerprint) = (SpawnOptions::default(), Some(fingerprint.to_owned()));
-        operator
-            .deploy_with_fingerprint("counter", module, &NoArguments {}, options, fingerprint)
-            .await
-    };
-    for _ in 0..2 {
-        let (_, reservation) = start_deployment("equal").await.unwrap();
-        operator.mark_deployment_reported("counter", reservation).await.unwrap();
-    }
-    cluster.run("terminate counter");
-    for _ in 0..2 {
-        let error = start_deployment("equal").await.err().expect("the deployment is refused");
-        assert_contains(&error.to_string(), "add or change a label");
-    }
-    start_deployment("other").await.unwrap();
-    assert_eq!(cluster.run_json("list").as_array().unwrap().len(), 1);
 }

@@ -58,7 +58,7 @@ fn storage_quota_stops_components_that_multiply_messages_between_shards() {
 
     assert_contains(&cluster.run("inspect owner"), "1.00 MiB");
     cluster.assert_failure("call owner refuse_call", "refused");
-    cluster.run("upgrade owner churner.wasm");
+    cluster.run("upgrade owner churner.wasm --restart");
     cluster.run("terminate owner");
     cluster.run("recount");
     cluster.run("dead-letters owner --discard-all");
@@ -72,7 +72,7 @@ fn row_count_returns_to_its_baseline_after_churn_and_upgrades() {
     let initial_row_count = count_rows(&cluster);
     for _ in 0..5 {
         cluster.run(r#"call owner run_rounds {"peer":{"$ref":"root:peer"},"round_count":400}"#);
-        cluster.run("upgrade owner churner.wasm");
+        cluster.run("upgrade owner churner.wasm --restart");
     }
     // The last 100 bundles remain, each with 5 rows at the owner and 10 at the peer.
     wait_until(|| count_rows(&cluster) == initial_row_count + 1_500);

@@ -241,7 +241,7 @@ fn paused_node_sends_nothing_to_the_previous_binding_of_a_name() {
         assert_eq!(increment(&key).0, 200);
         cluster.nodes.pause_node(NodeId(3)).unwrap();
         cluster.run("terminate counter");
-        cluster.run("deploy counter counter_v1.wasm --shard 1");
+        cluster.redeploy("counter", "counter_v1.wasm --shard 1");
         cluster.nodes.resume_node(NodeId(3)).unwrap();
         match round {
             0 => {
@@ -338,7 +338,7 @@ fn key_does_not_run_again_after_its_name_is_deployed_again() {
     assert_eq!(increment(&client, "order"), (200, json!({"result": 5})));
     for (shard, new_key) in [(1, "first"), (2, "second"), (2, "third")] {
         cluster.run("terminate counter");
-        cluster.run(&format!("deploy counter counter_v1.wasm --shard {shard}"));
+        cluster.redeploy("counter", &format!("counter_v1.wasm --shard {shard}"));
         // A client that has no keys in a predecessor must not remove it from the name's history.
         assert_eq!(increment(&other_client, new_key), (200, json!({"result": 5})));
 

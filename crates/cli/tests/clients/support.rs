@@ -78,6 +78,13 @@ impl TestCluster {
     }
 
     #[track_caller]
+    /// Deploys `name` in place of its ended component. `arguments` starts with the module.
+    pub fn redeploy(&self, name: &str, arguments: &str) {
+        let report = self.run_json(&format!("inspect {name}"));
+        let component = report["summary"]["component"].as_str().unwrap();
+        self.run(&format!("deploy {name} {arguments} --replaces {component}"));
+    }
+
     pub fn assert_failure(&self, arguments: &str, expected_cause: &str) {
         expect_failure(self.execute(arguments), expected_cause);
     }

@@ -1,12 +1,10 @@
 //! Spawns a component and binds its name, so that an interruption between the two is recoverable.
 //!
-//! A deployment first reserves the name with the shard and the key of its spawn. One that finds
-//! another's reservation cancels that spawn, or gives the name to the component that it created.
-//! The reservation is unfinished until the caller has the result, because the component may exit
-//! by then. A repetition takes it over, so exactly one of several equal deployments can finish it.
-//! A caller that may give up on finishing first marks it as reported. After a termination, an equal
-//! deployment is then refused, because it can be a repetition or a new one, unless its caller knows
-//! that the report failed and retracts it.
+//! Invariant: a deployment spawns only while its name designates the component that it `replaces`, or
+//! nothing if it replaces none. Its own success changes the binding, so no repetition spawns again.
+//!
+//! A deployment first reserves the name with the shard and the key of its spawn. One that finds an
+//! unfinished reservation cancels that spawn, or gives the name to the component that it created.
 
 use vatwork_abi::{
     ModuleHash,
@@ -21,12 +19,26 @@ use vatwork_types::{
 use super::{Deployment, Operator, SpawnOptions, StartArguments};
 use crate::{Error, Result, generate_key};
 
-const REPORTED_KEY_SUFFIX: &str = "-reported";
+/// Which deployment of a name is meant.
+#[derive(Clone, Copy)]
+pub struct DeploymentIdentity<'a> {
+    pub name: &'a str,
+    /// The terminated or lost component that has the name. `None` if the name is unused.
+    pub replaces: Option<ComponentId>,
+    /// Equal for deployments that repeat each other, which replace the same component.
+    pub fingerprint: Option<&'a str>,
+}
 
 pub enum DeploymentOutcome {
     Created(Deployment),
-    /// An unfinished deployment with the same fingerprint has created this component.
+    /// A deployment with the same fingerprint has created this component, which may have terminated.
     Repeated(ComponentId),
+}
+
+enum NameState {
+    /// Holds the key of the reservation to replace.
+    Available(Option<String>),
+    Deployed(ComponentId),
 }
 
 impl Operator {
@@ -40,168 +52,137 @@ impl Operator {
         arguments: &impl StartArguments,
         options: SpawnOptions,
     ) -> Result<Deployment> {
-        let (outcome, reservation) =
-            self.deploy_with_fingerprint(name, module, arguments, options, None).await?;
-        self.finish_deployment(name, reservation).await?;
-        match outcome {
+        let replaces = self.find_named_component(name).await?;
+        let identity = DeploymentIdentity { name, replaces, fingerprint: None };
+        match self.deploy_once(identity, module, arguments, options).await? {
             DeploymentOutcome::Created(deployment) => Ok(deployment),
             DeploymentOutcome::Repeated(_) => unreachable!("a repetition needs a fingerprint"),
         }
     }
 
-    /// Like [`Self::deploy`], but returns the component of an interrupted deployment that had the
-    /// same `fingerprint`, even if it has terminated. The deployment counts as interrupted until
-    /// [`Self::finish_deployment`] gets the returned reservation.
-    pub async fn deploy_with_fingerprint(
+    /// Like [`Self::deploy`], but can be repeated: all calls with one `identity` create one component.
+    pub async fn deploy_once(
         &self,
-        name: &str,
+        identity: DeploymentIdentity<'_>,
         module: ModuleHash,
         arguments: &impl StartArguments,
         options: SpawnOptions,
-        fingerprint: Option<String>,
-    ) -> Result<(DeploymentOutcome, NameReservation)> {
+    ) -> Result<DeploymentOutcome> {
+        let name = identity.name;
         let shard = match options.placement {
             Placement::Shard(shard) => ShardId(shard),
             Placement::Any => self.client.get_topology().choose_shard()?,
         };
-        let (reservation, component) = self.reserve_name(name, shard, fingerprint).await?;
-        if let Some(component) = component {
-            return Ok((DeploymentOutcome::Repeated(component), reservation));
-        }
-        let spawn_component = async {
-            self.check_name_is_available(name).await?;
-            let options = SpawnOptions { placement: Placement::Shard(shard.0), ..options };
-            self.spawn_with_key(module, arguments, options, Some(reservation.spawn_key.clone()))
-                .await
+        let reservation = loop {
+            let expected_key = match self.resolve_name_state(identity).await? {
+                NameState::Available(expected_key) => expected_key,
+                NameState::Deployed(component) => {
+                    return Ok(DeploymentOutcome::Repeated(component));
+                }
+            };
+            // An attempt whose response was lost may have been stored, and its spawn cancelled since.
+            let reservation = NameReservation {
+                shard,
+                key: generate_key(),
+                spawn_key: generate_key(),
+                is_reported: false,
+                is_finished: false,
+                fingerprint: identity.fingerprint.map(str::to_owned),
+            };
+            let exchange = self.exchange_reservation(name, expected_key, Some(reservation.clone()));
+            if exchange.await?.as_ref() == Some(&reservation) {
+                break reservation;
+            }
         };
-        match spawn_component.await {
-            Ok(deployment) => {
-                self.bind_deployed_name(name, deployment.component).await?;
-                Ok((DeploymentOutcome::Created(deployment), reservation))
-            }
+        let options = SpawnOptions { placement: Placement::Shard(shard.0), ..options };
+        let spawn_key = Some(reservation.spawn_key.clone());
+        let result = self.spawn_with_key(module, arguments, options, spawn_key).await;
+        match &result {
+            Ok(deployment) => self.bind_deployed_name(name, deployment.component).await?,
             Err(Error::Service(ServiceError::Cancelled)) => {
-                Err(create_conflict(format!("another deployment of name={name:?} has taken over")))
+                let message = format!("another deployment of name={name:?} has taken over");
+                return Err(create_conflict(message));
             }
-            Err(error @ (Error::Service(_) | Error::Refused(RequestError::Conflict { .. }))) => {
-                self.finish_deployment(name, reservation).await?;
-                Err(error)
+            Err(Error::Service(_)) => {}
+            // The spawn may still commit.
+            Err(_) => return result.map(DeploymentOutcome::Created),
+        }
+        self.finish_reservation(name, reservation).await?;
+        result.map(DeploymentOutcome::Created)
+    }
+
+    /// The component that [`Self::deploy_once`] would report as repeated, or `None` if it would
+    /// spawn. Like that method, it completes or cancels an interrupted deployment of the name.
+    pub async fn find_deployment(
+        &self,
+        identity: DeploymentIdentity<'_>,
+    ) -> Result<Option<ComponentId>> {
+        Ok(match self.resolve_name_state(identity).await? {
+            NameState::Available(_) => None,
+            NameState::Deployed(component) => Some(component),
+        })
+    }
+
+    /// A `Conflict` if the name is neither available to `identity` nor the result of it.
+    async fn resolve_name_state(&self, identity: DeploymentIdentity<'_>) -> Result<NameState> {
+        let DeploymentIdentity { name, replaces, fingerprint } = identity;
+        let (reservation, holder) = self.read_settled_name(name).await?;
+        let is_repetition = fingerprint.is_some()
+            && reservation.as_ref().and_then(|stored| stored.fingerprint.as_deref()) == fingerprint;
+        let conflict = match holder {
+            Some(holder) if Some(holder) != replaces && is_repetition => {
+                return Ok(NameState::Deployed(holder));
             }
-            Err(error) => Err(error),
+            Some(holder) if self.is_live(holder).await? => {
+                format!(
+                    "is already bound to component={holder}; upgrade or terminate that component"
+                )
+            }
+            _ if holder == replaces => {
+                return Ok(NameState::Available(reservation.map(|stored| stored.key)));
+            }
+            Some(holder) => format!(
+                "belongs to component={holder}, which has ended; to give the name to a new \
+                 component, pass --replaces {holder}"
+            ),
+            None => "is unused, so there is no component to replace".to_owned(),
+        };
+        Err(create_conflict(format!("name={name:?} {conflict}")))
+    }
+
+    /// Returns the reservation of `name` and the component that has the name, at a moment when the
+    /// reservation's spawn can no longer change that.
+    async fn read_settled_name(
+        &self,
+        name: &str,
+    ) -> Result<(Option<NameReservation>, Option<ComponentId>)> {
+        let mut reservation = self.exchange_reservation(name, None, None).await?;
+        loop {
+            if let Some(unfinished) = reservation.clone().filter(|stored| !stored.is_finished) {
+                let created = self.cancel_spawn(unfinished.shard, &unfinished.spawn_key).await?;
+                if let Some(component) = created {
+                    self.bind_deployed_name(name, component).await?;
+                }
+                reservation = self.finish_reservation(name, unfinished).await?;
+                continue;
+            }
+            let holder = self.find_named_component(name).await?;
+            let latest = self.exchange_reservation(name, None, None).await?;
+            if std::mem::replace(&mut reservation, latest) == reservation {
+                return Ok((reservation, holder));
+            }
         }
     }
 
-    /// Once this succeeds, the caller may report success even if [`Self::finish_deployment`] gets no
-    /// answer. Fails like that method, and returns the reservation to pass to it.
-    pub async fn mark_deployment_reported(
+    /// Returns the stored reservation, which is another one if a deployment has taken over.
+    async fn finish_reservation(
         &self,
         name: &str,
         reservation: NameReservation,
-    ) -> Result<NameReservation> {
-        let key = format!("{}{REPORTED_KEY_SUFFIX}", reservation.key);
-        self.update_reservation(name, key, NameReservation { is_reported: true, ..reservation })
-            .await
-    }
-
-    /// Undoes [`Self::mark_deployment_reported`] if `has_failed` holds for the key of the reservation
-    /// that was passed to it, and then returns that key. It must hold only if that caller has not
-    /// reported success.
-    pub async fn retract_deployment_report(
-        &self,
-        name: &str,
-        has_failed: impl FnOnce(&str) -> bool,
-    ) -> Result<Option<String>> {
-        let Some(current) = self.exchange_reservation(name, None, None).await? else {
-            return Ok(None);
-        };
-        let key = current.key.strip_suffix(REPORTED_KEY_SUFFIX).filter(|key| has_failed(key));
-        let Some(key) = key.map(str::to_owned) else { return Ok(None) };
-        let retracted = NameReservation { is_reported: false, ..current };
-        self.update_reservation(name, generate_key(), retracted).await?;
-        Ok(Some(key))
-    }
-
-    /// A `Conflict` if a repetition has taken over `reservation`, and so reports the success.
-    pub async fn finish_deployment(&self, name: &str, reservation: NameReservation) -> Result<()> {
-        let finished = NameReservation { is_finished: true, ..reservation };
-        self.update_reservation(name, generate_key(), finished).await.map(drop)
-    }
-
-    /// Replaces the reservation that has the key of `updated`, under `new_key`.
-    async fn update_reservation(
-        &self,
-        name: &str,
-        new_key: String,
-        mut updated: NameReservation,
-    ) -> Result<NameReservation> {
-        let expected_key = std::mem::replace(&mut updated.key, new_key);
-        match self.exchange_reservation(name, Some(expected_key), Some(updated.clone())).await? {
-            Some(current) if current.spawn_key == updated.spawn_key && current != updated => {
-                Err(create_conflict(format!(
-                    "name={name:?} is already bound: a concurrent, equal deployment has taken over"
-                )))
-            }
-            _ => Ok(updated),
-        }
-    }
-
-    /// Whether a deployment of `name` with `fingerprint` would repeat an unfinished one.
-    pub async fn is_deployment_unfinished(&self, name: &str, fingerprint: &str) -> Result<bool> {
-        Ok(self.exchange_reservation(name, None, None).await?.is_some_and(|current| {
-            !current.is_finished && current.fingerprint.as_deref() == Some(fingerprint)
-        }))
-    }
-
-    /// Returns the stored reservation, and the component of the earlier deployment that it repeats.
-    async fn reserve_name(
-        &self,
-        name: &str,
-        shard: ShardId,
-        fingerprint: Option<String>,
-    ) -> Result<(NameReservation, Option<ComponentId>)> {
-        // An attempt whose response was lost may have been stored, and its spawn cancelled since.
-        let create_reservation = || NameReservation {
-            shard,
-            key: generate_key(),
-            spawn_key: generate_key(),
-            is_reported: false,
-            is_finished: false,
-            fingerprint: fingerprint.clone(),
-        };
-        let (mut expected_key, mut repetition) = (None, None);
-        loop {
-            let (reservation, component) = Option::unzip(repetition.take());
-            let reservation = reservation.unwrap_or_else(create_reservation);
-            let exchange =
-                self.exchange_reservation(name, expected_key.take(), Some(reservation.clone()));
-            let Some(current) = exchange.await? else { continue };
-            if current == reservation {
-                return Ok((reservation, component));
-            }
-            expected_key = Some(current.key.clone());
-            let is_repetition = fingerprint.is_some() && current.fingerprint == fingerprint;
-            if current.is_finished {
-                self.check_name_is_available(name).await?;
-            } else if let Some(component) =
-                self.cancel_spawn(current.shard, &current.spawn_key).await?
-                && (is_repetition || self.is_live(component).await?)
-            {
-                if current.is_reported && is_repetition && !self.is_live(component).await? {
-                    return Err(create_conflict(format!(
-                        "an equal deployment of name={name:?} was interrupted after it had reported \
-                         component={component}, which has terminated since; that deployment needs \
-                         no repetition; to create another component, add or change a label"
-                    )));
-                }
-                self.bind_deployed_name(name, component).await?;
-                if !is_repetition {
-                    return Err(create_conflict(format!(
-                        "name={name:?} is already bound to component={component}, which an earlier \
-                         deployment created; upgrade or terminate that component"
-                    )));
-                }
-                repetition = Some((NameReservation { key: generate_key(), ..current }, component));
-            }
-        }
+    ) -> Result<Option<NameReservation>> {
+        let expected_key = Some(reservation.key.clone());
+        let finished = NameReservation { key: generate_key(), is_finished: true, ..reservation };
+        self.exchange_reservation(name, expected_key, Some(finished)).await
     }
 
     async fn exchange_reservation(
@@ -234,16 +215,6 @@ impl Operator {
             }
             let request = ControlRequest::UnbindName { name: name.to_owned(), component: holder };
             self.send_control(request).await?;
-        }
-    }
-
-    /// Fails if a live component has `name`. Returns the terminated or lost one that has it, if any.
-    pub async fn check_name_is_available(&self, name: &str) -> Result<Option<ComponentId>> {
-        match self.find_named_component(name).await? {
-            Some(component) if self.is_live(component).await? => Err(create_conflict(format!(
-                "name={name:?} is already bound to component={component}"
-            ))),
-            component => Ok(component),
         }
     }
 

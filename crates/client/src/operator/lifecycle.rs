@@ -4,11 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatwork_abi::{
-    Incarnation, ModuleHash, Reason, Value,
+    ModuleHash, Reason, Value,
     services::{
-        self, DeadLetterArguments, IncarnationArguments, KeyArguments, Placement, ServiceError,
-        SpawnArguments, SpawnStatus, TerminateArguments, UpgradeArguments, UpgradeOptions,
-        UpgradeReport,
+        self, DeadLetterArguments, KeyArguments, Placement, ServiceError, SpawnArguments,
+        SpawnStatus, TerminateArguments, UpgradeArguments, UpgradeOptions, UpgradeReport,
     },
 };
 use vatwork_types::{
@@ -176,15 +175,6 @@ impl Operator {
     /// Once this returns, an upgrade with `key` either is in the component's history or is refused.
     pub async fn cancel_upgrade(&self, component: ComponentId, key: String) -> Result<()> {
         self.call_admin(component, services::CANCEL_UPGRADE, &KeyArguments { key }).await
-    }
-
-    pub async fn clear_upgrade_key(
-        &self,
-        component: ComponentId,
-        incarnation: Incarnation,
-    ) -> Result<()> {
-        let arguments = IncarnationArguments { incarnation };
-        self.call_admin(component, services::CLEAR_UPGRADE_KEY, &arguments).await
     }
 
     pub async fn terminate(&self, component: ComponentId, reason: &str) -> Result<()> {

@@ -11,7 +11,7 @@ mod shards;
 use std::{sync::Arc, time::Duration};
 
 pub use cluster_map::ClusterSurvey;
-pub use deployment::DeploymentOutcome;
+pub use deployment::{DeploymentIdentity, DeploymentOutcome};
 pub use inspection::collect_pages;
 pub use lifecycle::{Deployment, EncodedArguments, SpawnOptions, StartArguments};
 pub use shards::SHARD_PROPAGATION_TIMEOUT;

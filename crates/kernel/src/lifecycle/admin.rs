@@ -59,7 +59,6 @@ impl Kernel {
                 self.handle_dead_letter_request(component)
             }
             (_, services::TERMINATE_TREE) => return self.run_tree_termination(component),
-            (_, services::CLEAR_UPGRADE_KEY) => self.clear_upgrade_key(component),
             (Status::Terminated { .. }, _) => Err(create_failure(&ServiceError::AlreadyTerminated)),
             (_, services::UPGRADE) => return self.prepare_upgrade(component),
             (_, services::CANCEL_UPGRADE) => self.cancel_upgrade(component),

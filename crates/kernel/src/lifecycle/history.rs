@@ -5,7 +5,7 @@ use std::time::Duration;
 use vatwork_abi::{
     Incarnation, ModuleHash, Reason, Rejection,
     limits::MAX_IDENTIFIER_BYTES,
-    services::{IncarnationArguments, KeyArguments, ServiceError},
+    services::{KeyArguments, ServiceError},
 };
 use vatwork_types::inspect::UpgradeRecord;
 
@@ -74,18 +74,6 @@ impl Kernel {
     ) -> Option<&mut UpgradeRecord> {
         let mut records = self.store.get_mut(HistoryKey(component))?.iter_mut();
         records.find(|record| record.failure.is_none() && record.incarnation == incarnation)
-    }
-
-    pub(super) fn clear_upgrade_key(
-        &mut self,
-        component: HolderId,
-    ) -> Result<(), Rejection<Identity>> {
-        let request = self.store.peek_message(component, Lane::Admin);
-        let IncarnationArguments { incarnation } = decode_arguments(request)?;
-        if let Some(record) = self.find_start_record(component, incarnation) {
-            record.key = None;
-        }
-        Ok(())
     }
 
     /// Records an attempt that failed with [`ServiceError::Cancelled`], which refuses later ones.
