@@ -20,6 +20,7 @@ open bugs.
 - [Bounded entries and packets](design/bounded-entries.md)
 - [Scans over deleted rows](design/bounded-scans.md)
 - [One budget for the row caches](design/cache-budget.md)
+- [The changes of 0.3, and what each cost](design/changes-of-0.3.md)
 - [Coalescing a client's frames](design/client-coalescing.md)
 - [How the client resends and cleans up](design/client-resending.md)
 - [Review of the code's structure](design/code-structure.md)
@@ -66,6 +67,7 @@ open bugs.
 - [Review of the node, the clients and the benchmarks](design/node-review.md)
 - [Threads, sockets and memory of a node](design/node-threads.md)
 - [Certificates, tokens and the service unit](design/operator-tools.md)
+- [Performance of releases 0.1 to 0.3](design/performance-up-to-0.3.md)
 - [Placement and distribution of the cluster map](design/placement-and-map-distribution.md)
 - [Planted bugs](design/planted-bugs.md)
 - [Cycles of promises](design/promise-cycles.md)

@@ -97,7 +97,7 @@ Checking 86 million events took less than 95 s.
 ## Scale 10 again
 
 `2b28250` has the shedding fix, [fewer packets at the busiest nodes](hot-nodes.md) and [profile-guided optimization](delivery-cost.md). It ran once, not partitioned, on 80 new VMs,
-and passed the checker. This run does not separate those changes from each other or from the VMs. [The manual](../../docs/performance.md#scale-10) has its figures.
+and passed the checker. This run does not separate those changes from each other or from the VMs. [The list of runs](performance-up-to-0.3.md#scale-10) has its figures.
 
 - **The collapse is gone.** Each 5 s step up to 280,000 messages/s completed what it was offered, and the hub fell behind at 312,500. The run then held 224,000/s for 439 s, at
   170 µs, 0.51 packets and 0.20 syncs per message. 250,000/s was not tried through an upgrade, because the search chose 80% of the last rate that held.

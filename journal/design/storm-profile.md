@@ -69,7 +69,7 @@ Default settings and four generators, in the order run. The checker passed in ea
 | New | transient | 34.9 (18.1) | 40.4 (24.0) | 4.2 | 10.7 | 28.9 | 217 |
 | Old | transient | 41.0 (25.8) | 43.8 (32.7) | 3.7 | 17.9 | 39.7 | 196 |
 | New | transient | 28.5 (19.8) | 47.5 (28.6) | 5.1 | 14.4 | 32.1 | 206 |
-| New, [plotted](../../docs/images/hub-upgrade.svg) | transient | 27.4 (26.8) | 46.6 (36.4) | 3.2 | 13.1 | 31.9 | 214 |
+| New, [plotted](hub-upgrade.svg) | transient | 27.4 (26.8) | 46.6 (36.4) | 3.2 | 13.1 | 31.9 | 214 |
 | New | durable | 23.8 (20.0) | 53.1 (30.0) | 2.6 | 15.7 | 18.3 | 197 |
 
 Another durable run recovered in 18.1 s, and was stopped before the checker. An earlier build took 16.3 s, so **with durable references no gain is shown**.
