@@ -67,6 +67,7 @@ open bugs.
 - [Review of the node, the clients and the benchmarks](design/node-review.md)
 - [Threads, sockets and memory of a node](design/node-threads.md)
 - [Certificates, tokens and the service unit](design/operator-tools.md)
+- [An oracle for the order of proofs and timers](design/order-oracle.md)
 - [Performance of releases 0.1 to 0.3](design/performance-up-to-0.3.md)
 - [Placement and distribution of the cluster map](design/placement-and-map-distribution.md)
 - [Planted bugs](design/planted-bugs.md)

@@ -12,9 +12,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vatwork_abi::{ModuleHash, Reason, services::*};
 use vatwork_kernel::KernelConfig;
-use vatwork_types::{TraceId, request::*, session::*};
+use vatwork_types::{request::*, session::*};
 
-use crate::{random_guest::*, support::*};
+use crate::{pending_commands::PendingCommands, random_guest::*, support::*};
 
 const SHARD_COUNT: u32 = 3;
 
@@ -24,8 +24,7 @@ struct Simulation {
     observations: Rc<RefCell<Observations>>,
     modules: [ModuleHash; 3],
     components: Vec<Spawned>,
-    /// Each command without a final response, and its latest request, by sequence number.
-    unanswered: BTreeMap<u64, (Command, u64)>,
+    commands: PendingCommands,
     /// False while a shard lacks commits that the others have seen.
     is_consistent: bool,
 }
@@ -72,7 +71,7 @@ impl Simulation {
             observations,
             modules,
             components,
-            unanswered: BTreeMap::new(),
+            commands: PendingCommands::default(),
             is_consistent: true,
         }
     }
@@ -99,41 +98,14 @@ impl Simulation {
             18..=20 => create_call(admin, REDELIVER_DEAD_LETTER, DeadLetterArguments { sequence }),
             _ => create_call(root, "step", step),
         };
-        let sequence = self.client.next_sequence;
-        self.unanswered.insert(sequence, (command.clone(), self.client.submit_command(command)));
-    }
-
-    /// Resends each command that got a retryable refusal and, after a failover, each unanswered one.
-    /// Returns whether any had been refused.
-    fn resend_commands(&mut self, is_failover: bool) -> bool {
-        let mut has_refusal = false;
-        self.unanswered.retain(|sequence, (command, request_id)| {
-            match self.client.find_final_response(*request_id) {
-                Some(Response::Settled(_)) => return false,
-                Some(Response::Refused(RequestError::Overloaded { .. })) => has_refusal = true,
-                Some(Response::Refused(RequestError::OutOfSequence { expected }))
-                    if expected < sequence =>
-                {
-                    has_refusal = true
-                }
-                Some(response) => panic!("sequence={sequence} got {response:?}"),
-                None if is_failover => {}
-                None => return true,
-            }
-            let (id, trace, command) =
-                (CommandId::Sequence(*sequence), TraceId(0), command.clone());
-            *request_id =
-                self.client.send_operation(SessionOperation::Submit { id, trace, command });
-            true
-        });
-        has_refusal
+        self.commands.submit_command(&mut self.client, command);
     }
 
     /// Runs until the cluster is idle and has admitted every command.
     fn finish_commands(&mut self) {
         let is_finished = (0..10).any(|_| {
             self.client.run_until_idle();
-            !self.resend_commands(false)
+            !self.commands.resend_commands(&mut self.client, false)
         });
         assert!(is_finished, "an idle cluster keeps refusing commands");
     }
@@ -154,7 +126,7 @@ impl Simulation {
         match self.random.random_range(0..400) {
             0 => {
                 self.client.restart_leader(shard);
-                self.resend_commands(true);
+                self.commands.resend_commands(&mut self.client, true);
             }
             1..=4 if self.is_consistent => drop(self.client.audit_state()),
             5..=7 => self.submit_random_command(),
