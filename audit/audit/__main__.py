@@ -1,7 +1,7 @@
 """Runs scenarios on local clusters. The last line of output is the number of violations."""
 
 import argparse
-import functools
+import dataclasses
 import inspect
 import json
 import os
@@ -12,8 +12,9 @@ from pathlib import Path
 from audit.context import SCENARIOS, Release
 from audit.modules import COMMON_MODULES, prepare_modules
 from audit.runner import RunSettings, run_scenario
+from audit.timings import UNKNOWN_TIMING, read_timings, record_timings
 
-CORES_PER_JOB = 6
+CORES_PER_JOB = 5
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -21,7 +22,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("selectors", nargs="+", metavar="SCENARIO", help="a scenario, a group, `all`, or `list`")
     parser.add_argument("--binary", type=Path, default=Path("target/release/vatwork"), help="default: %(default)s")
     parser.add_argument(
-        "--previous-binary", type=Path, help="the last release; without it, the upgrade from it is skipped"
+        "--previous-binary",
+        type=Path,
+        action="append",
+        default=[],
+        help="a release from which to test the upgrade; if repeated, all run the modules of the last one's SDK",
     )
     parser.add_argument("--seed", type=int, default=1, help="fixes the choices of requests and faults")
     parser.add_argument(
@@ -30,7 +35,8 @@ def parse_arguments() -> argparse.Namespace:
         default=max(len(os.sched_getaffinity(0)) // CORES_PER_JOB, 1),
         help=f"scenarios at a time; default: one for every {CORES_PER_JOB} cores",
     )
-    parser.add_argument("--work-directory", type=Path, required=True, help="for modules and evidence")
+    parser.add_argument("--work-directory", type=Path, required=True, help="for evidence")
+    parser.add_argument("--record-timings", action="store_true", help="update audit/timings.txt")
     arguments = parser.parse_args()
     known_selectors = {"all", "list", *SCENARIOS, *(scenario.group for scenario in SCENARIOS.values())}
     if unknown_selectors := sorted(set(arguments.selectors) - known_selectors):
@@ -48,22 +54,25 @@ def main() -> int:
     binary, work_directory = arguments.binary.resolve(strict=True), arguments.work_directory.resolve()
     output_directory = work_directory / "runs"
     output_directory.mkdir(parents=True, exist_ok=True)
-    previous_release = None
-    for name in [name for name in names if SCENARIOS[name].needs_previous_release]:
-        if arguments.previous_binary:
-            previous_binary = arguments.previous_binary.resolve(strict=True)
-            previous_release = Release(
-                previous_binary, prepare_modules(previous_binary, work_directory, COMMON_MODULES)
-            )
-        else:
-            print(f"{name}: skipped without --previous-binary")
-            names.remove(name)
     modules = [*COMMON_MODULES, *(module for name in names for module in SCENARIOS[name].modules)]
-    module_directory = prepare_modules(binary, work_directory, modules)
-    settings = RunSettings(binary, module_directory, output_directory, arguments.seed, previous_release)
+    settings = RunSettings(binary, prepare_modules(binary, modules), output_directory, arguments.seed, None)
+    timings = read_timings()
+    runs: list[tuple[str, RunSettings]] = []
+    for name in sorted(names, key=lambda name: timings.get(name, UNKNOWN_TIMING), reverse=True):
+        if not SCENARIOS[name].needs_previous_release:
+            runs.append((name, settings))
+        elif not arguments.previous_binary:
+            print(f"{name}: skipped without --previous-binary")
+        else:
+            previous_modules = prepare_modules(arguments.previous_binary[-1], COMMON_MODULES)
+            for path in arguments.previous_binary:
+                release = Release(path.absolute(), previous_modules)
+                runs.append((name, dataclasses.replace(settings, previous_release=release)))
     # Each scenario gets a new process, because gRPC's threads outlive their channels.
     with ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1) as executor:
-        summaries = list(executor.map(functools.partial(run_scenario, settings=settings), names))
+        summaries = [future.result() for future in [executor.submit(run_scenario, *run) for run in runs]]
+    if arguments.record_timings:
+        record_timings({summary["scenario"]: summary["timing"] for summary in summaries})
     for summary in summaries:
         print(json.dumps(summary))
     violation_count = sum(summary["violation_counts"].total() for summary in summaries)

@@ -8,7 +8,14 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).parent.parent.parent
 SCRIPT_DIRECTORY = REPOSITORY / "audit" / "reproductions"
-REQUIREMENTS = ("root", "release-0.1", "release-0.2")
+# For each release, the environment variable with the path of its binary.
+RELEASE_VARIABLES = {
+    "release-0.1": "VATWORK_PREVIOUS_BINARY",
+    "release-0.2": "VATWORK_0_2_BINARY",
+    "release-0.3": "VATWORK_0_3_BINARY",
+}
+REQUIREMENTS = ("root", *RELEASE_VARIABLES)
+EXPECTATIONS = ("pass", "race", "fail", "manual")
 ISSUE_SECTIONS = ("Lost data and wrong answers", "Security", "Hangs and crashes", "Other defects")
 
 TEST_PATTERN = re.compile(r"^# test:(.*)$", re.MULTILINE)
@@ -26,6 +33,7 @@ class Reproduction:
     requirement: str | None
     script: str
     arguments: list[str]
+    measures_latency: bool
 
     @property
     def name(self) -> str:
@@ -45,13 +53,14 @@ def list_scripts() -> list[Path]:
 
 
 def parse_reproductions(path: Path, text: str) -> Iterator[Reproduction]:
+    measures_latency = "\n# measures latency\n" in text
     for line in TEST_PATTERN.findall(text):
         expectation, *arguments = line.split() or [""]
         has_requirement = bool(arguments) and arguments[0].startswith("requires=")
         requirement = arguments.pop(0).removeprefix("requires=") if has_requirement else None
-        if expectation not in ("pass", "race", "fail", "manual") or requirement not in (None, *REQUIREMENTS):
+        if expectation not in EXPECTATIONS or requirement not in (None, *REQUIREMENTS):
             sys.exit(f"{path}: unknown expectation or requirement in test={line.strip()!r}")
-        yield Reproduction(expectation, requirement, f"{path.parent.name}/{path.stem}", arguments)
+        yield Reproduction(expectation, requirement, f"{path.parent.name}/{path.stem}", arguments, measures_latency)
 
 
 def list_reproductions() -> list[Reproduction]:

@@ -2,8 +2,11 @@
 
 import asyncio
 import json
+import math
+import os
 import signal
 import tempfile
+import time
 import traceback
 from collections import Counter
 from dataclasses import dataclass
@@ -11,6 +14,7 @@ from pathlib import Path
 
 import audit.scenarios  # noqa: F401 (registers the scenarios)
 from audit.context import SCENARIOS, Context, Release
+from audit.timings import Timing
 
 
 @dataclass(frozen=True)
@@ -28,11 +32,13 @@ def run_scenario(name: str, settings: RunSettings) -> dict:
     context = Context(name, settings.binary, settings.module_directory, directory, settings.seed)
     context.previous_release = settings.previous_release
     context.log_event(f"seed={settings.seed} evidence={directory}")
+    start_s = time.monotonic()
     asyncio.run(run_in_context(context))
     summary = {
         "scenario": name,
         "seed": settings.seed,
         "violation_counts": Counter(violation.partition(":")[0] for violation in context.violations),
+        "timing": Timing(math.ceil(time.monotonic() - start_s), round(sum(os.times()[:4]))),
         "fault_count": len(context.faults),
         "evidence": context.evidence,
         "measurements": context.measurements,

@@ -13,40 +13,34 @@ A compile error counts as held. The control asks `fetch_result` instead.
 With `--serialize` the program only serializes the number, and another one compares it.
 """
 
-import subprocess
 import sys
 from pathlib import Path
 
 import support
 from support import IS_CONTROL, run_scenario, start_application, start_cluster
 
+from audit.builds import BuildError, compile_program
+
 
 def build_old_driver() -> Path | None:
     """Returns None if `get_next_sequence` does not compile."""
-    base_project = support.build_driver().parents[2]
     name = "serializing_session_driver" if "--serialize" in sys.argv else "old_session_driver"
-    project, source_path = base_project.with_name(name), Path(__file__).parent / "session_driver.rs"
-    project.mkdir(exist_ok=True)
     # The scenario compares the number on the program's behalf, which in Rust requires an integer.
     expression = (
         "session.get_next_sequence()" if "--serialize" in sys.argv else "0_u64.max(session.get_next_sequence())"
     )
-    source = source_path.read_text().replace("session.get_sequence_end()", expression)
-    (project / "main.rs").write_text(source)
-    manifest = (base_project / "Cargo.toml").read_text().replace(str(source_path), "main.rs")
-    (project / "Cargo.toml").write_text(manifest.replace('"session_driver"', f'"{name}"'))
-    (project / "Cargo.lock").write_text((base_project / "Cargo.lock").read_text())
-    command = ["cargo", "build", "-q", "-j4", "--target-dir", base_project / "target"]
-    result = subprocess.run(command, cwd=project, capture_output=True, text=True, check=False)
-    assert result.returncode == 0 or "get_next_sequence" in result.stderr, result.stderr
-    return base_project / "target/debug" / name if result.returncode == 0 else None
+    source = Path(__file__).with_name("session_driver.rs").read_text().replace("session.get_sequence_end()", expression)
+    try:
+        return compile_program(name, source)
+    except BuildError as error:
+        assert "get_next_sequence" in str(error), error
+        return None
 
 
 async def scenario():
-    if not IS_CONTROL:
-        if not (driver_path := build_old_driver()):
-            return []
-        support.build_driver = lambda: driver_path
+    if not DRIVER_PATH:
+        return []
+    support.build_driver = lambda: DRIVER_PATH
     async with start_cluster(1, shard_count=1) as cluster:
         await cluster.deploy_probe("ledger", 1)
         async with start_application(cluster) as application:
@@ -67,4 +61,5 @@ async def scenario():
         return [] if log == ["pay-alice"] else [f"sequence={sequence} is below {next_sequence=}, and log={log}"]
 
 
+DRIVER_PATH = support.build_driver() if IS_CONTROL else build_old_driver()
 run_scenario(scenario)

@@ -10,12 +10,7 @@ import subprocess
 
 from support import IS_CONTROL, build_program, run_scenario, start_cluster
 
-DEPENDENCIES = """futures = "0.3"
-serde = { version = "1", features = ["derive"] }
-serde_json = "1"
-tokio = { version = "1", features = ["macros", "rt", "time"] }
-"""
-DRIVER = build_program("import_driver", ["client"], DEPENDENCIES)
+DRIVER = build_program("import_driver")
 
 
 async def scenario():

@@ -1,4 +1,5 @@
 # test: pass
+# measures latency
 """Repeated retries back off by up to 1 s.
 
 A broker has 100 orders that it repeats while the market is closed. The market opens after 30 s. Each

@@ -1,4 +1,5 @@
 # test: pass
+# measures latency
 """ "A call that is rejected and retried repeatedly backs off, by up to 1 s."
 
 One component has 500 independent calls to one callee. Each is rejected 9 times, is retried once for each

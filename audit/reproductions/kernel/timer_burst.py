@@ -1,4 +1,5 @@
 # test: pass
+# measures latency
 """One component's due timers do not hold another component's timer.
 
 One component has 1,000,000 timers for one deadline, such as orders that expire at the close. A bystander's only

@@ -5,33 +5,17 @@ In the control the nodes run release 0.2.
 """
 
 import os
-import shutil
 import subprocess
 from pathlib import Path
 
 import support
 from support import COUNTER_V1, IS_CONTROL, Cluster, run_reproduction
 
-
-def build_caller() -> Path:
-    project = Path(os.environ["VATWORK_BUILD_CACHE"]) / "conflicting_caller"
-    if not (project / "Cargo.toml").exists():
-        (project / "release").mkdir(parents=True, exist_ok=True)
-        archive = subprocess.check_output(["git", "-C", os.environ["VATWORK_CHECKOUT"], "archive", "c0f0042"])
-        subprocess.run(["tar", "-x", "-C", project / "release"], input=archive, check=True)
-        shutil.copyfile(project / "release/Cargo.lock", project / "Cargo.lock")
-        (project / "Cargo.toml").write_text(
-            '[package]\nname = "caller"\nedition = "2024"\n[workspace]\nexclude = ["release"]\n'
-            f'[[bin]]\nname = "caller"\npath = "{Path(__file__).with_name("conflicting_caller.rs")}"\n'
-            '[profile.dev]\ndebug = false\n[dependencies]\nvatwork-client = { path = "release/crates/client" }\n'
-            'serde_json = "1"\ntokio = { version = "1", features = ["macros", "rt-multi-thread"] }\n'
-        )
-    subprocess.run(["cargo", "build", "-q", "-j4", "--target-dir", "target"], cwd=project, check=True)
-    return project / "target/debug/caller"
+from audit.builds import compile_program
 
 
 def reproduce():
-    caller = build_caller()
+    caller = compile_program("conflicting_caller", Path(__file__).with_name("conflicting_caller.rs"))
     if IS_CONTROL:
         support.BINARY = Path(os.environ["VATWORK_0_2_BINARY"])
     cluster = Cluster(1)

@@ -1,5 +1,7 @@
 //! A client program that reuses a key for another call, and prints the error's variant.
 
+// commit: c0f0042
+
 use serde_json::json;
 use vatwork_client::{types::session::Command, *};
 

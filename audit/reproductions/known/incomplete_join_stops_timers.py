@@ -6,6 +6,7 @@
 # effect: The timer [waits behind that proof](journal/bugs/join-stops-timers.md) for 10 s, and the proof then runs
 #   before the join.
 # avoid: Watch the contract's result by itself.
+# measures latency
 """An incomplete join must not stop its component's timers.
 
 An escrow has a join with a relayed price. It then calls an unrelated, terminated contract through a relay, so the

@@ -1,4 +1,5 @@
 # test: pass
+# measures latency
 """A timer must keep running while its shard's leader commits other components' large deliveries.
 
 Each delivery holds the thread for over 0.5 s. With --control each has a tenth of the messages.

@@ -1,4 +1,5 @@
 # test: pass
+# measures latency
 """A component's messages to its own chain of promises must not hold the timer of an unrelated component.
 
 With --control the chain has 60 promises.

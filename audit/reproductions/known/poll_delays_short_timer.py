@@ -1,5 +1,6 @@
 # test: pass
 # test: pass --backoff
+# measures latency
 """A timer under 10 ms does not poll, and back-off lasts at most 1 s. An unrelated dead shard must delay neither.
 
 A component runs a loop of 5 ms timers, or with `--backoff` of rejected calls in its own shard. It also sets one

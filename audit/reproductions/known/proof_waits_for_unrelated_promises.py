@@ -1,4 +1,5 @@
 # test: pass
+# measures latency
 """Unrelated components pipeline messages for 30 s. A contract's proof must not wait for them.
 
 The trigger is one dead letter that is charged to the contract. The control has the same load.

@@ -1,4 +1,5 @@
 # test: pass
+# measures latency
 """Proofs that reach a component with many delayed rejections must not stall the other components of its shard.
 
 A hub's handler makes `CLAIM_COUNT` calls after repeated refusals, so their errors back off. A notifier then sends the hub

@@ -1,4 +1,5 @@
 # test: pass
+# measures latency
 """While one shard has no quorum, a Python client must keep serving its session in a healthy shard.
 
 Two of five nodes are paused, as by a loss of their hosts. They are a majority of one shard only. The client has a

@@ -1,12 +1,10 @@
 """Deploys the shipped settlement example, and builds this directory's components."""
 
-import hashlib
 import os
-import shutil
-import subprocess
 import sys
-import tempfile
 from pathlib import Path
+
+from audit.builds import BuildError, compile_module
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "operator"))
 
@@ -18,23 +16,12 @@ DEPOSIT = {"cash": 1_000_000, "shares": 1_000_000}
 
 def build_module(source_name):
     """Returns the module's path, or None if `vatwork build` refuses a `#[data]` type of the source."""
-    source, status = (Path(__file__).parent / source_name).read_bytes(), BINARY.stat()
-    digest = hashlib.sha256(source + f"{status.st_size} {status.st_mtime_ns}".encode()).hexdigest()[:16]
-    path = Path(os.environ["VATWORK_BUILD_CACHE"]) / f"libraries-{digest}.wasm"
-    if not path.exists():
-        environment = {name: value for name, value in os.environ.items() if name != "CARGO_TARGET_DIR"}
-        with tempfile.TemporaryDirectory() as directory:
-            project = Path(directory) / "probe"
-            subprocess.run([BINARY, "new", "probe"], cwd=directory, env=environment, capture_output=True, check=True)
-            (project / "src/lib.rs").write_bytes(source)
-            result = subprocess.run([BINARY, "build"], cwd=project, env=environment, capture_output=True, text=True)
-            if result.returncode != 0:
-                print(result.stderr[-3000:])
-                if any(line.startswith("error") and "#[data]" in line for line in result.stderr.splitlines()):
-                    return None
-                raise RuntimeError(f"cannot build source_name={source_name}")
-            shutil.copyfile(project / "target/components/probe.wasm", path)
-    return path
+    try:
+        return compile_module(BINARY, Path(__file__).parent / source_name, package="probe")
+    except BuildError as error:
+        if any(line.startswith("error") and "#[data]" in line for line in str(error).splitlines()):
+            return None
+        raise
 
 
 def get_module_path(role, version):

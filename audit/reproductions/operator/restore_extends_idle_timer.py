@@ -1,4 +1,5 @@
 # test: pass
+# measures latency
 """After a restore, each timer continues with the delay that remained at the backup.
 
 A component in an otherwise idle shard sets a timer of one hour, and the backup follows 15 s later. The control calls

@@ -5,9 +5,7 @@ It needs root. The control has one component. The disk is scaled down, to limit 
 """
 
 import asyncio
-import os
 import shutil
-from pathlib import Path
 
 from harness import BINARY, IS_CONTROL, PromiseViolation, open_cluster, run_reproduction, wait_until
 from loop_disks import LoopDiskCluster, enter_mount_namespace
@@ -21,7 +19,7 @@ MAX_WINDOW_COUNT = 5
 
 
 async def run_scenario() -> str:
-    modules = prepare_modules(BINARY, Path(os.environ["VATWORK_BUILD_CACHE"]), ["stressor"])
+    modules = prepare_modules(BINARY, ["stressor"])
     async with open_cluster(1, (), LoopDiskCluster, shard_count=4, replica_count=1) as (cluster, _):
         names = [f"writer{index}" for index in range(WRITER_COUNT)]
         for index, name in enumerate(names):

@@ -18,12 +18,10 @@ Three nodes run for 10 ms in every 80, and one delivery writes 120,000 rows. The
 
 import asyncio
 import itertools
-import os
 import re
 import signal
 import sys
 import time
-from pathlib import Path
 
 from harness import BINARY, IS_CONTROL, PromiseViolation, log_event, open_cluster, run_reproduction
 
@@ -36,7 +34,7 @@ LEADERSHIP_EVENT = re.compile(
     r"^(\S+) .*(?:became the leader|transferring leadership) shard=(\d+)(?: successor=(\d+))?", re.MULTILINE
 )
 NODE_FLAGS = ["--worker-count", "1"] if "--single-thread" in sys.argv else []
-MODULE_DIRECTORY = prepare_modules(BINARY, Path(os.environ["VATWORK_BUILD_CACHE"]), ["bulk_writer"])
+MODULE_DIRECTORY = prepare_modules(BINARY, ["bulk_writer"])
 
 
 async def throttle_nodes(cluster: Cluster) -> None:

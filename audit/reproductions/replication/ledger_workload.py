@@ -3,20 +3,16 @@
 import asyncio
 import bisect
 import copy
-import hashlib
 import itertools
 import json
-import os
 import random
-import shutil
-import subprocess
-import tempfile
 import time
 from collections import Counter
 from pathlib import Path
 
 from harness import BINARY
 
+from audit.builds import compile_module
 from audit.cluster import Cluster
 from audit.http_client import HttpClient
 
@@ -24,17 +20,7 @@ PAGE_SIZE = 2000
 
 
 def build_ledger() -> Path:
-    source = Path(__file__).with_name("ledger.rs").read_bytes()
-    digest = hashlib.sha256(source + str(BINARY.stat().st_mtime_ns).encode()).hexdigest()[:16]
-    module = Path(os.environ["VATWORK_BUILD_CACHE"]) / f"ledger-{digest}.wasm"
-    if not module.exists():
-        with tempfile.TemporaryDirectory() as directory:
-            project = Path(directory) / "ledger"
-            subprocess.run([BINARY, "new", project.name], cwd=directory, check=True)
-            (project / "src/lib.rs").write_bytes(source)
-            subprocess.run([BINARY, "build"], cwd=project, check=True)
-            shutil.copyfile(project / "target/components/ledger.wasm", module)
-    return module
+    return compile_module(BINARY, Path(__file__).with_name("ledger.rs"), package="ledger")
 
 
 class LedgerWorkload:

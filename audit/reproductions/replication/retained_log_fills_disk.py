@@ -5,7 +5,6 @@ It needs root. A component overwrites one row, so the state does not grow. The c
 The disk and log_truncation_mib are scaled down, to limit the writes.
 """
 
-import os
 import re
 from pathlib import Path
 
@@ -20,7 +19,7 @@ class SmallDiskCluster(LoopDiskCluster):
 
 
 async def run_scenario() -> str:
-    modules = prepare_modules(BINARY, Path(os.environ["VATWORK_BUILD_CACHE"]), ["stressor"])
+    modules = prepare_modules(BINARY, ["stressor"])
     async with open_cluster(3, ("--log-truncation-mib", "8"), SmallDiskCluster, shard_count=1) as (cluster, _):
         await cluster.query_json("deploy", "writer", modules / "stressor.wasm")
         leader = (await cluster.get_shard_status(1))["leader"]

@@ -1,6 +1,5 @@
 """A local cluster of node processes, a module builder and the verdict convention of these reproductions."""
 
-import hashlib
 import http.client
 import json
 import os
@@ -22,7 +21,7 @@ from pathlib import Path
 import grpc
 from vatwork.v1 import gateway_pb2
 
-from audit.modules import lock_file
+from audit.builds import compile_module
 
 BINARY = os.environ["VATWORK_BINARY"]
 COMPONENTS = Path(os.environ["VATWORK_COMPONENTS"])
@@ -32,30 +31,9 @@ MAX_RSS_MIB = 6000
 MAX_TOTAL_RSS_MIB = 9000
 
 
-@lock_file(Path(os.environ["VATWORK_BUILD_CACHE"]) / "stress.lock")
 def build_module(source_name, feature=None):
-    """Builds a component source of this directory, and returns the path of the cached module."""
-    source = (Path(__file__).parent / source_name).read_bytes()
-    with open(BINARY, "rb") as binary:
-        cache = (
-            Path(os.environ["VATWORK_BUILD_CACHE"]) / f"stress-{hashlib.file_digest(binary, 'sha256').hexdigest()[:12]}"
-        )
-    module = cache / f"{hashlib.sha256(source).hexdigest()[:12]}-{feature}.wasm"
-    if module.exists():
-        return module
-    project = cache / Path(source_name).stem
-    environment = {name: value for name, value in os.environ.items() if name != "CARGO_TARGET_DIR"}
-    options = {"env": environment, "stdout": sys.stderr, "check": True}
-    if not project.exists():
-        cache.mkdir(parents=True, exist_ok=True)
-        subprocess.run([BINARY, "new", project.name], cwd=cache, **options)
-        manifest = (project / "Cargo.toml").read_text()
-        dependency = '[dependencies]\npostcard = { version = "1", default-features = false, features = ["alloc"] }'
-        (project / "Cargo.toml").write_text(manifest.replace("[dependencies]", dependency) + "\n[features]\nv2 = []\n")
-    (project / "src/lib.rs").write_bytes(source)
-    subprocess.run([BINARY, "build", *(["--features", feature] if feature else [])], cwd=project, **options)
-    shutil.copyfile(project / f"target/components/{project.name}.wasm", module)
-    return module
+    source_path = Path(__file__).parent / source_name
+    return compile_module(BINARY, source_path, feature or "", package=source_path.stem)
 
 
 class Cluster:

@@ -1,4 +1,5 @@
 # test: pass
+# measures latency
 """The back-off of a repeated rejection is at most 1 s, and holds no independent call.
 
 A component runs 3,000 independent workflows. Each calls one callee 15 times in turn, and the callee answers `Err`. Later

@@ -1,4 +1,5 @@
 # test: pass
+# measures latency
 """A delivery without credit holds only the later events of its own sender.
 
 One client sends 60 one-way HTTP messages to `relay`, which forwards 500 KB for each to a suspended component. Another
