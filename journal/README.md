@@ -72,6 +72,7 @@ open bugs.
 - [Placement and distribution of the cluster map](design/placement-and-map-distribution.md)
 - [Planted bugs](design/planted-bugs.md)
 - [Cycles of promises](design/promise-cycles.md)
+- [Ordering termination proofs by flushes](design/proof-flushes.md)
 - [Driving raft-rs without ticks](design/raft-without-ticks.md)
 - [Checking upgrades against the layouts of live records](design/record-layouts.md)
 - [Recounting in bounded memory](design/recount.md)

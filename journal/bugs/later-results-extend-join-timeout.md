@@ -8,4 +8,4 @@
 
 **Fix.** Only a result whose origin names a component renews its deadline. Dropping the callee altogether would have missed tail calls, which no origin names.
 
-**Test.** `known/later_results_extend_join_timeout`.
+**Test.** `known/proof_follows_slow_join`.

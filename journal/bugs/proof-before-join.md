@@ -16,8 +16,8 @@ The first version [held unrelated proofs](serialized-held-proofs.md), [stopped t
 Making the join an ordinary pending watch would have delayed every other proof.
 
 **What remains is inherent.** The other member can be a promise that the proof's handler resolves. Then the join cannot run first, and a proof that waited for it would never run.
-The kernel cannot tell that program from one with a slow member, so the wait ends 10 s after the result.
+The kernel cannot tell that program from one with a slow member, so release 0.3 ended the wait 10 s after the result. [Since then](../design/proof-flushes.md) the proof waits without a limit, and that program hangs.
 
-**Tests.** `known/proof_overtakes_incomplete_join`, and the kernel's `causal_order::incomplete_joins`. `--slow` is expected to fail. `known/proof_before_join --backlog` is the randomized workload.
+**Tests.** `known/proof_overtakes_incomplete_join`, and the kernel's `causal_order::incomplete_joins`. `known/proof_before_join --backlog` is the randomized workload.
 
-**Cost.** Such a proof is up to 10 s late. If it is in a message or a result, the receiver's later timers wait with it. After a leader change it waits the whole 10 s, even if the join completes.
+**Cost in 0.3.** Such a proof is up to 10 s late. If it is in a message or a result, the receiver's later timers wait with it. After a leader change it waits the whole 10 s, even if the join completes.

@@ -1,6 +1,6 @@
 # A relayed proof overtakes its component's relayed result
 
-**Fixed for chains of up to 16 followers, and open beyond.** Found by a model acting as tester, without a fault.
+**Fixed in 0.3 for chains of up to 16 followers, and [then for all](../design/proof-flushes.md).** Found by a model acting as tester, without a fault.
 
 **Symptom.** A contract answers with a settled promise whose value holds a third party's proof, and exits. An escrow watches that answer, and then asks for the contract's proof through a follower. The proof runs first.
 
@@ -22,7 +22,7 @@ The [outcome barrier](outcome-barrier.md) does not apply: the proof exists befor
 
 **Cost.** Up to 16 component IDs in each relayed outcome's row and channel item, one ID in each follower's subscription, and a read of the component's row for each relay.
 
-**Still open.** The followers are unknown if there are more than 16, if the decider is a client or unknown, or if an earlier format stored the outcome or a subscription. The order of arrival then decides, as before.
+**Left open in 0.3.** The followers are unknown if there are more than 16, if the decider is a client or unknown, or if an earlier format stored the outcome or a subscription. The order of arrival then decides, as before.
 
 **Tests.** `relayed_proof_follows_a_result_with_a_proof_that_its_component_has_relayed`, `outcome_that_is_relayed_after_its_followers_proof_does_not_precede_that_proof`,
-`known/relayed_proof_overtakes_relayed_result`. With `--long-chain` it is an expected failure.
+`known/relayed_proof_overtakes_relayed_result`.

@@ -1,19 +1,14 @@
 # test: pass
-# test: fail --own-timer
-# known issue: Hangs and crashes
-# trigger: An escrow joins a contract's result with a promise that its own timer resolves, and is sent the contract's
-#   proof in a message
-# effect: The timer [waits behind that proof](journal/bugs/join-stops-timers.md) for 10 s, and the proof then runs
-#   before the join.
-# avoid: Watch the contract's result by itself.
+# test: pass --own-timer
 # measures latency
 """An incomplete join must not stop its component's timers.
 
 An escrow has a join with a relayed price. It then calls an unrelated, terminated contract through a relay, so the
 rejection holds a proof, and sets a timer of 100 ms. In the control the escrow has no join.
 
-With `--own-timer` the escrow joins the contract's result with a promise that its own timer resolves after 2 s, and a hub
-sends it the contract's proof meanwhile. In the control the contract does not exit.
+With `--own-timer` the escrow joins the contract's result with a promise that its own unordered timer resolves after 2 s,
+and a hub sends it the contract's proof meanwhile. That message must follow the join.
+In the control the contract does not exit.
 """
 
 import sys
@@ -47,7 +42,9 @@ def reproduce() -> tuple[bool, str]:
         escrow.call("start_timer", delay_ms=100)
     assert wait_until(lambda: any(event.startswith(expected_event) for event in escrow.call("get_events")), 60)
     waited_s, events = time.monotonic() - start_s, escrow.call("get_events")
-    return waited_s > MAX_DELAY_S, f"{waited_s=:.1f} {events=}"
+    if "--own-timer" in sys.argv and not IS_CONTROL:
+        assert wait_until(lambda: escrow.call("get_proof_count"), 30)
+    return waited_s > MAX_DELAY_S or "join after proof" in events, f"{waited_s=:.1f} {events=}"
 
 
 run_reproduction(reproduce)

@@ -1,11 +1,5 @@
 # test: pass
-# test: fail --slow
-# known issue: Lost data and wrong answers
-# trigger: An escrow joins a contract's result with another promise, which settles over 10 s after that result; or the
-#   contract only passed the result on, in a chain of tail calls or of over 16 followers
-# effect: The contract's proof runs before the join. Some limit is [inherent](journal/bugs/proof-before-join.md),
-#   because the other promise may wait for that proof.
-# avoid: Watch the contract's result by itself.
+# test: pass --slow
 """An escrow joins a contract's result with a bank's price. The contract answers and exits, and the bank takes 500 ms.
 
 The join must run before the contract's proof. With `--slow` the bank takes 15 s. The control watches only the result.

@@ -1,16 +1,11 @@
 # test: pass
-# test: fail --long-chain
-# known issue: Lost data and wrong answers
-# trigger: A contract answers with a settled promise whose value holds a proof. Its watcher first gets the contract's
-#   own proof through a follower, while one of its waiting results with a proof has over 16 followers or an unknown
-#   origin
-# effect: That proof [overtakes the result](journal/bugs/relayed-result-with-proof.md), without a fault.
-# avoid: Keep proofs out of results, or monitor the contract directly.
+# test: pass --long-chain
 """A contract's proof must follow its result, also if both reach the escrow through followers.
 
 There is no fault. A contract has answered a hub with a settled promise of a seller's proof, and has exited. In one
 delivery the escrow watches that answer, and asks a relay for the contract's proof. The control asks without the relay.
-With `--long-chain`, the promise passes 16 other followers before the contract, which exceeds what an origin names.
+With `--long-chain`, the promise passes 16 other followers before the contract, which exceeds what an origin
+lists for a result without a proof.
 """
 
 import itertools

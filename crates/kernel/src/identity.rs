@@ -83,14 +83,46 @@ impl fmt::Display for PromiseId {
 /// The right to settle `promise`. It holds no reference count: a resolution of a promise that
 /// nobody holds is discarded, so an ordinary call causes no decrement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredResolver", into = "StoredResolver")]
 pub struct Resolver {
     pub promise: PromiseId,
     /// The promise's creator, in `promise.shard`.
     pub creator: HolderId,
     pub role: ResolverRole,
-    /// How many promises it has waited for; see [`crate::promises::cycles`]. The count of a promise that
+    /// How often its [location](crate::ordering::locations) has been reported. The count of a promise that
     /// a session has named starts at 1.
     pub wait_count: u32,
+    /// Only the watchers of its creating delivery can get the outcome; see [`crate::ordering::exits`].
+    pub is_private: bool,
+}
+
+/// The encoding of a [`Resolver`]. Format version 3 had no flags.
+#[derive(Serialize, Deserialize)]
+struct StoredResolver {
+    promise: PromiseId,
+    creator: HolderId,
+    role: ResolverRole,
+    wait_count_and_flags: u32,
+}
+
+const MAX_STORED_WAIT_COUNT: u32 = (1 << 28) - 1;
+const PRIVATE_FLAG: u32 = 1 << 30;
+
+impl From<Resolver> for StoredResolver {
+    fn from(Resolver { promise, creator, role, wait_count, is_private }: Resolver) -> Self {
+        let flags = PRIVATE_FLAG * u32::from(is_private);
+        let wait_count_and_flags = wait_count.min(MAX_STORED_WAIT_COUNT) | flags;
+        Self { promise, creator, role, wait_count_and_flags }
+    }
+}
+
+impl From<StoredResolver> for Resolver {
+    fn from(stored: StoredResolver) -> Self {
+        let StoredResolver { promise, creator, role, wait_count_and_flags } = stored;
+        let wait_count = wait_count_and_flags & MAX_STORED_WAIT_COUNT;
+        let is_private = wait_count_and_flags & PRIVATE_FLAG != 0;
+        Self { promise, creator, role, wait_count, is_private }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -118,7 +150,7 @@ pub enum ResolverRole {
 
 impl Resolver {
     pub fn new(promise: PromiseId, creator: HolderId, role: ResolverRole) -> Self {
-        Self { promise, creator, role, wait_count: 0 }
+        Self { promise, creator, role, wait_count: 0, is_private: false }
     }
 
     pub fn get_creator(self) -> Sender {
@@ -167,6 +199,7 @@ impl Resolver {
 /// Ownership rule: each `Identity` in a kernel structure owns one reference count in its shard.
 /// Moving the structure moves the count; see [`crate::references`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[repr(u8)]
 pub enum Identity {
     Object(ObjectId),
     Promise(PromiseId),
@@ -179,9 +212,11 @@ pub enum Identity {
     Spawner,
     /// The last slot of a value whose body is [shared](crate::references::bodies).
     Body(BodyId),
+    /// Like `Proof`, for a component whose results [only their callers could get](crate::ordering::exits).
+    PrivateProof(ComponentId),
 }
 
-// Stored charges include the size of each slot.
+// Stored charges include the size of each slot. With an explicit tag, no niche can change it.
 const _: () = assert!(size_of::<Identity>() == 64);
 
 impl Identity {
@@ -195,7 +230,7 @@ impl Identity {
             Self::Promise(_) => NameKind::Promise,
             Self::Resolver(_) | Self::StaleResolver => NameKind::Resolver,
             Self::Component(_) => NameKind::Component,
-            Self::Proof(_) => NameKind::Proof,
+            Self::Proof(_) | Self::PrivateProof(_) => NameKind::Proof,
             Self::Body(body) => unreachable!("{body} is inlined before slots get names"),
         }
     }
@@ -206,7 +241,8 @@ impl Identity {
             Self::Object(ObjectId { owner: component, .. })
             | Self::Admin(component)
             | Self::Component(component)
-            | Self::Proof(component) => Some(component),
+            | Self::Proof(component)
+            | Self::PrivateProof(component) => Some(component),
             _ => None,
         }
     }
@@ -227,7 +263,11 @@ impl Identity {
     }
 
     pub fn as_proof(&self) -> Option<ComponentId> {
-        if let Self::Proof(component) = self { Some(*component) } else { None }
+        if let Self::Proof(component) | Self::PrivateProof(component) = self {
+            Some(*component)
+        } else {
+            None
+        }
     }
 
     pub fn as_promise(&self) -> Option<PromiseId> {

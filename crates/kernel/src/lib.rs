@@ -8,6 +8,7 @@
 //! | `references` | Reference tables, reference counts and garbage collection. |
 //! | `channels` | Exactly-once transfer between shards. |
 //! | `promises` | Settlement, continuations and cycle detection. |
+//! | `ordering` | The order of termination proofs and timers. |
 //! | `time` | Timers, and the elapsed time that they are measured in. |
 //! | `scheduler`, `tuning` | Sharing the shard's time and log between all of its work. |
 //! | `delivery` | Routing, inboxes and dead letters. |
@@ -36,6 +37,7 @@ mod layouts;
 mod lifecycle;
 mod location;
 mod names;
+mod ordering;
 mod promises;
 mod quota;
 mod references;

@@ -10,8 +10,17 @@ use vatwork_types::{ShardId, state::StateReader};
 use crate::{cluster::Cluster, model::TreeCounts, program::Marker};
 
 /// The tables whose rows are permanent: exit records, and what describes a shard or a channel.
-const PERMANENT_TABLES: [&str; 8] =
-    ["header", "manifests", "components", "usage", "history", "logs", "channels", "restore"];
+const PERMANENT_TABLES: [&str; 9] = [
+    "header",
+    "manifests",
+    "components",
+    "deciders",
+    "usage",
+    "history",
+    "logs",
+    "channels",
+    "restore",
+];
 
 fn list_kernel_shards(cluster: &Cluster) -> Vec<ShardId> {
     cluster.commit_log.lock().iter_shards().filter(|shard| *shard != ShardId::CONTROL).collect()

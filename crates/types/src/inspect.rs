@@ -230,6 +230,8 @@ pub struct ComponentDetails {
     pub history: Vec<UpgradeRecord>,
     pub tables: TableSizes,
     pub storage: StorageUsage,
+    /// The shard or the join that a proof, an ordered timer or the exit of the component waits for.
+    pub wait: Option<String>,
 }
 
 /// A delivery traps if it would grow `state_bytes + queued_bytes` past `quota_bytes`.

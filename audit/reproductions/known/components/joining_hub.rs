@@ -72,10 +72,10 @@ impl Party {
         self.proof_count += 1;
     }
 
-    /// Joins the price of `contract` with a promise that a timer of this component resolves after `delay_ms`.
+    /// Joins the price of `contract` with a promise that an unordered timer of this component resolves after `delay_ms`.
     pub fn start_trade(&self, contract: PartyRef, delay_ms: u64) {
         let (delay, resolver) = create_promise();
-        set_timer(Duration::from_millis(delay_ms), Self::handlers().send_price(resolver));
+        set_unordered_timer(Duration::from_millis(delay_ms), Self::handlers().send_price(resolver));
         join((contract.get_price().call(), delay)).watch(Self::handlers().record_join());
     }
 

@@ -1,4 +1,4 @@
-//! The parties of `proof_overtakes_join_of_follower.py` and `later_results_extend_join_timeout.py`.
+//! The parties of `proof_overtakes_join_of_follower.py` and `proof_follows_slow_join.py`.
 
 use vatwork_sdk::prelude::*;
 

@@ -59,12 +59,15 @@ pub fn run(Arguments { target, limit }: Arguments) -> Result<()> {
 
 fn describe_identity(
     text: &mut Text,
-    ComponentDetails { summary, manifest, .. }: &ComponentDetails,
+    ComponentDetails { summary, manifest, wait, .. }: &ComponentDetails,
 ) {
     let (status, reason) = split_status(&summary.status);
     let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
     text.add_row(&[&"Component", &summary.component]);
     text.add_row(&[&"Status", &format_args!("{status}{reason}")]);
+    if let Some(wait) = wait {
+        text.add_row(&[&"Waiting for", wait]);
+    }
     text.add_row(&[&"Version", &format_args!("{} {}", manifest.name, manifest.version)]);
     text.add_row(&[&"Module", &summary.module]);
     text.add_row(&[&"Incarnation", &summary.incarnation]);

@@ -4,6 +4,7 @@ mod bodies;
 mod charges;
 mod counts;
 mod graph;
+pub(crate) mod locations;
 mod reachability;
 mod recount;
 mod scratch;
@@ -18,6 +19,7 @@ use crate::{
     storage::schema::{OneWayResultKey, get_table_name},
 };
 use graph::{Fact, Node, ReferenceGraph};
+use locations::MisplacedResolver;
 use reachability::AdjacencyTable;
 use recount::ShardAuditor;
 pub(crate) use recount::{Readers, read_row, visit_rows};
@@ -85,6 +87,17 @@ pub fn audit_with_scratch(
     let graph = build_graph(&readers, sorter, &mut mismatches);
     mismatches.extend(charges::find_charge_mismatches(&readers));
     bodies::check_bodies(&readers, &mut mismatches);
+    locations::visit_misplaced_resolvers(
+        &readers,
+        |MisplacedResolver { resolver, actual, recorded }| {
+            mismatches.extend(recorded.map(|recorded| {
+                format!(
+                    "the resolver of promise={} is at {actual:?}, but its record says {recorded:?}",
+                    resolver.promise
+                )
+            }));
+        },
+    );
     let (mut adjacency, mut cycles) = (AdjacencyTable::new(table), Findings::new(max_listed_count));
     counts::check_counts(graph, &mut adjacency, &mut mismatches);
     adjacency.find_unreachable_originals(&mut cycles);

@@ -1,7 +1,7 @@
 //! The order in which flow queues take turns. A new leader rebuilds it from their rows.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -31,6 +31,8 @@ pub struct Backlogs {
     flows: FxHashMap<Flow, Backlog>,
     senders: BTreeMap<(HolderId, ShardId), SenderTurns>,
     peers: BTreeMap<ShardId, FairTree<HolderId>>,
+    /// The keys of `flows`, by destination.
+    destinations: BTreeSet<(ShardId, Destination, HolderId)>,
     item_count: u64,
 }
 
@@ -59,6 +61,13 @@ impl Backlogs {
         })
     }
 
+    pub fn list_destination_flows(&self, peer: ShardId, destination: Destination) -> Vec<Flow> {
+        (self.destinations.range((peer, destination, HolderId::KERNEL)..))
+            .take_while(|key| (key.0, key.1) == (peer, destination))
+            .map(|&(peer, destination, sender)| Flow { sender, peer, destination })
+            .collect()
+    }
+
     pub fn add_items(
         &mut self,
         flow: Flow,
@@ -74,6 +83,7 @@ impl Backlogs {
                 SenderTurns { owners, destinations: VecDeque::new() }
             });
             turns.destinations.push_back(flow.destination);
+            self.destinations.insert((flow.peer, flow.destination, flow.sender));
             Backlog { item_count: 0, sampled_count: item_count, sample_time: now, newest_time: now }
         });
         backlog.item_count += item_count;
@@ -111,6 +121,7 @@ impl Backlogs {
 
     fn remove_flow(&mut self, flow @ Flow { sender, peer, destination }: Flow) {
         self.flows.remove(&flow);
+        self.destinations.remove(&(peer, destination, sender));
         let turns = self.senders.get_mut(&(sender, peer)).expect("the sender has a backlog");
         assert_eq!(turns.destinations.pop_back(), Some(destination));
         if !turns.destinations.is_empty() {

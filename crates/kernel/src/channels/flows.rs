@@ -86,6 +86,11 @@ impl Flow {
         FlowItemKey(self.sender, self.peer, self.destination, index)
     }
 
+    /// Whether the proof of the sender waits for the acknowledgement. A subscriber's shard flushes by itself.
+    fn precedes_proof(self) -> bool {
+        !matches!(self.destination, Destination::Subscribers | Destination::Decrements)
+    }
+
     fn is_foreground(self) -> bool {
         !matches!(self.destination, Destination::Rejections | Destination::Decrements)
     }
@@ -125,7 +130,6 @@ impl Kernel {
             let (flow, item_count) = (Flow { sender, peer, destination }, items.end - items.start);
             self.add_to_backlog(flow, item_count);
             self.channels.reports.inherit_flow(flow);
-            self.pending_outcomes.inherit_flow(flow, item_count);
             if flow.is_foreground() {
                 self.admission.flow_loads.add_items(flow, item_count, self.now.monotonic);
             }
@@ -139,7 +143,7 @@ impl Kernel {
         let flow = match &item {
             Item::Message(message) | Item::Spawn(message, _) => Flow::from_message(peer, message),
             Item::Settle(..) => Flow {
-                sender: self.obtain_decider_id(),
+                sender: self.get_local_decider(),
                 peer,
                 destination: Destination::Subscribers,
             },
@@ -153,7 +157,7 @@ impl Kernel {
 
     /// Like [`Self::send_item`], for an outcome whose promise has its record in another shard.
     pub(crate) fn send_result(&mut self, resolver: Resolver, outcome: Outcome<Identity>) {
-        let flow = Flow::from_result(self.obtain_decider_id(), resolver, &outcome);
+        let flow = Flow::from_result(self.get_local_decider(), resolver, &outcome);
         self.send_flow_item(flow, Item::Settle(resolver.promise, outcome));
     }
 
@@ -213,22 +217,17 @@ impl Kernel {
         let byte_count = get_item_bytes(item).saturating_sub(body_bytes);
         let capacity = (kind, kind.get_capacity_bytes(self.config.flow_credit_bytes));
         self.channels.get_link_mut(flow.peer).reserve_bytes(capacity, share, byte_count);
-        if let Item::Settle(..) = item {
-            let sequence = self.get_channel_mut(flow.peer).outbox.end;
-            self.record_sent_outcome(flow.sender, flow.peer, sequence);
-        }
         if flow.destination == Destination::Subscribers {
             self.channels.get_link_mut(flow.peer).record_forwarded_item();
         }
-        let precedes_proof = flow.destination != Destination::Decrements;
-        self.append_item(flow.peer, item, precedes_proof.then_some(flow.sender));
+        self.append_item(flow.peer, item, flow.precedes_proof().then_some(flow.sender));
         if let Some(message) = item.get_message() {
             self.await_remote_charge(flow.peer, message);
         }
         byte_count
     }
 
-    fn queue_item(&mut self, flow: Flow, item: Item) {
+    pub(super) fn queue_item(&mut self, flow: Flow, item: Item) {
         let queue = self.store.get_slot(flow.to_key()).get_or_insert_default();
         let index = push_index(&mut queue.items);
         queue.byte_count += get_item_bytes(&item);
@@ -245,7 +244,6 @@ impl Kernel {
         }
         self.store.insert(flow.to_item_key(index), item);
         self.add_to_backlog(flow, 1);
-        self.add_queued_outcome(flow);
     }
 
     fn add_to_backlog(&mut self, flow: Flow, item_count: u64) {
@@ -312,11 +310,14 @@ impl Kernel {
         let index = self.store.get(flow.to_key()).expect("a backlog has a row").items.start;
         let head =
             self.store.get_slot(flow.to_item_key(index)).take().expect("flow queue is dense");
+        if let Item::TrailerMarker(id) = head {
+            self.release_trailer(flow.peer, id);
+            self.remove_queue_head(flow, &head);
+            return ITEM_BYTES;
+        }
         let chunk = self.take_missing_chunk(flow.peer, &head);
-        let hop_count = self.pending_outcomes.get_head_hop_count(flow);
-        let byte_count = self.run_with_hop_count(hop_count, |kernel| {
-            kernel.append_flow_item(flow, chunk.as_ref().unwrap_or(&head), WindowKind::Queued, None)
-        });
+        let byte_count =
+            self.append_flow_item(flow, chunk.as_ref().unwrap_or(&head), WindowKind::Queued, None);
         self.channels.backlogs.charge_sender(flow, byte_count);
         match chunk {
             Some(_) => *self.store.get_slot(flow.to_item_key(index)) = Some(head),
@@ -333,9 +334,9 @@ impl Kernel {
         self.store.delete(flow.to_item_key(index));
         if remaining_count == 0 {
             self.store.delete(flow.to_key());
+            self.resume_waiting_sweep(flow.sender);
         }
         self.channels.backlogs.remove_item(flow);
-        self.remove_queued_outcome(flow);
         self.report_flow_progress(flow, remaining_count == 0);
         let (is_foreground, now) = (flow.is_foreground_item(head), self.now.monotonic);
         self.admission.flow_loads.remove_item(flow, is_foreground, remaining_count, now);
@@ -357,6 +358,6 @@ impl Kernel {
     /// acknowledgement from that peer follows the last of them.
     pub(crate) fn find_backlogged_peer(&self, sender: HolderId) -> Option<ShardId> {
         let mut flows = self.channels.backlogs.iter_sender_flows(sender);
-        Some(flows.find(|flow| flow.destination != Destination::Decrements)?.peer)
+        Some(flows.find(|flow| flow.precedes_proof())?.peer)
     }
 }

@@ -8,7 +8,6 @@ use vatwork_abi::{Outcome, Value};
 
 use super::{
     backlog_reports::BacklogReport,
-    barriers::{BarrierAnswer, BarrierQuery},
     credit::{QueueSize, Sink},
     polls::{PollAnswer, PollQuery},
 };
@@ -16,12 +15,8 @@ use crate::{
     flow_control::downstream::{Level, LevelKey},
     identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
     lifecycle::rejections::RejectionPage,
-    promises::{
-        confirmations::Confirmation,
-        cycles::{Probe, WaitEdge},
-        origins::Origin,
-        value_cycles::CycleSearch,
-    },
+    ordering::{locations::LocationReport, probes::WatchProbe},
+    promises::{cycles::Probe, origins::Origin, value_cycles::CycleSearch},
     references::bodies::{BodyId, BodySlot, iter_outcome_values, transfer::Chunk},
     storage::encode,
     trees::{Ancestry, termination::TreeSignal},
@@ -40,8 +35,8 @@ pub enum Item {
     Decrement(Identity),
     /// A change of the bytes that the sender stores for a component of the receiver.
     Charge(HolderId, i64),
-    /// The sender stores the resolver of a promise of the receiver until another promise settles.
-    Wait(PromiseId, WaitEdge),
+    /// Where the resolver of a promise of the receiver is.
+    Location(PromiseId, LocationReport),
     /// Continues the search for a cycle at a promise of the receiver.
     Probe(PromiseId, Probe),
     /// Continues the search for outcomes that contain each other at rows of the receiver.
@@ -56,12 +51,11 @@ pub enum Item {
     Rejections(Box<RejectionPage>),
     /// Requests a `Charge` of -1 for a session of the sender, which follows those for earlier items.
     ChargeFence(HolderId),
-    /// The [decider](crate::promises::propagation) of the segment's later `Settle` items.
+    /// The [decider](crate::promises::origins) of the segment's later `Settle` items.
     Decider(HolderId),
     /// Later items that wait in a flow queue of the sender.
     Backlog(BacklogReport),
-    /// The state of an unsettled promise of the receiver that depends on one of the sender. It also answers
-    /// a `Subscribe`.
+    /// Only format version 3 sent this.
     Confirmation(PromiseId, Confirmation),
     /// Requests a `Settle` of the sender's `receipt` if the receiver's `target` is unsettled.
     ReceiptQuery {
@@ -70,8 +64,19 @@ pub enum Item {
     },
     /// Precedes a `Settle` whose outcome the sender only passes on.
     Origin(PromiseId, Origin),
-    /// The [hop count](crate::promises::pending_outcomes) of the segment's later `Settle` items.
+    /// Only format version 3 sent this.
     HopCount(u32),
+    WatchProbe(Box<WatchProbe>),
+    /// The sender has lost its state, and with it any [`Self::WatchProbe`] that it had.
+    ProbesLost,
+    /// Stands for a [trailer](super::trailers) in a flow queue, and never enters a channel.
+    TrailerMarker(PromiseId),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Confirmation {
+    Confirmed,
+    Unconfirmed { hop_count: u8 },
 }
 
 impl Item {
@@ -87,14 +92,14 @@ impl Item {
         matches!(
             self,
             Self::Decrement(_)
-                | Self::Wait(..)
+                | Self::Location(..)
                 | Self::Probe(..)
                 | Self::CycleSearch(_)
                 | Self::ReleaseBody(_)
                 | Self::Decider(_)
                 | Self::HopCount(_)
                 | Self::Origin(..)
-                | Self::Confirmation(_, Confirmation::Confirmed)
+                | Self::Confirmation(..)
         )
     }
 
@@ -155,8 +160,6 @@ pub struct Frame<P> {
     /// The sequence numbers of the sender's epoch, and of its `Channel::peer_epoch`.
     pub sender_epoch: u32,
     pub receiver_epoch: u32,
-    /// The receiver's deciders whose acknowledged outcomes have yet to reach all of their waiters.
-    pub propagating_deciders: Vec<HolderId>,
     pub signals: Signals,
     /// The sequence number of `segments[0]`.
     pub first_sequence: u64,
@@ -186,15 +189,12 @@ pub struct Signals {
     pub early_reports: Vec<(u64, BacklogReport)>,
     pub poll_query: Option<PollQuery>,
     pub poll_answer: Option<PollAnswer>,
-    pub barrier_query: Option<BarrierQuery>,
-    pub barrier_answer: Option<BarrierAnswer>,
 }
 
 impl Frame<Bytes> {
     pub fn expects_reply(&self) -> bool {
         !self.segments.is_empty()
             || self.signals.poll_query.is_some()
-            || self.signals.barrier_query.is_some()
             || self
                 .signals
                 .trees

@@ -6,14 +6,12 @@ use bytes::Bytes;
 use vatwork_types::MonotonicTime;
 
 use super::{
-    barriers::OutcomeEnds,
     deferral::{MAX_DEFERRABLE_SEGMENT_LENGTH, count_deferrable_events, is_deferrable},
     frame::{Item, Signals},
     window::{Share, Window},
 };
 use crate::{
     identity::{HolderId, Identity},
-    promises::pending_outcomes::UNKNOWN_HOP_COUNT,
     references::is_counted,
     storage::{
         encode_into,
@@ -62,8 +60,6 @@ struct OpenSegment {
     chunk_bytes: usize,
     /// What its last [`Item::Decider`] names. Those items are not counted in `summary`.
     decider: Option<HolderId>,
-    /// What its last [`Item::HopCount`] says. Those are not counted either.
-    hop_count: u32,
 }
 
 #[derive(Default)]
@@ -92,8 +88,6 @@ pub struct Link {
     forwarded_item_end: u64,
     /// No promise item was acknowledged after this time.
     promise_ack_time: Option<MonotonicTime>,
-    /// Includes the subscriptions of followers and messages.
-    outcome_ends: OutcomeEnds,
 
     /// Received since the last acknowledgement.
     unacknowledged_bytes: usize,
@@ -118,7 +112,6 @@ impl Link {
             (link.prompt_ack_end, link.has_foreground_work) = (link.outbox.end, true);
         }
         (link.promise_item_end, link.forwarded_item_end) = (link.outbox.end, link.outbox.end);
-        link.outcome_ends.record_end(UNKNOWN_HOP_COUNT, link.outbox.end);
         link
     }
 
@@ -187,24 +180,11 @@ impl Link {
         payload.len() - previous_length
     }
 
-    /// Precedes each [`Item::Settle`].
-    pub fn append_hop_count(&mut self, hop_count: u32) {
-        self.outcome_ends.record_end(hop_count, self.outbox.end + 1);
-        if std::mem::replace(&mut self.open_segment.hop_count, hop_count) != hop_count {
-            encode_into(&Item::HopCount(hop_count), &mut self.open_segment.payload);
-        }
-    }
-
-    pub fn get_outcome_ends(&self) -> &OutcomeEnds {
-        &self.outcome_ends
-    }
-
     fn record_promise_item(&mut self, item: &Item, decider: Option<HolderId>) {
         let is_forwarded = match item {
             Item::Subscribe(_) => false,
             // The local ID of another shard's decider has the kernel's epoch.
             Item::Settle(..) => decider.is_none_or(|id| id.epoch == HolderId::KERNEL.epoch),
-            Item::Confirmation(..) if !item.is_lazy() => true,
             Item::Origin(..) => true,
             _ => return,
         };
@@ -222,7 +202,6 @@ impl Link {
     /// Counts the promise items so far as forwarded ones.
     pub fn promote_promise_items(&mut self) {
         self.forwarded_item_end = self.forwarded_item_end.max(self.promise_item_end);
-        self.outcome_ends.record_end(0, self.promise_item_end);
     }
 
     /// The peer may have acknowledged segments from `first_sequence` on at `now`.

@@ -7,7 +7,6 @@
 
 mod backlog_reports;
 mod backlogs;
-pub mod barriers;
 mod credit;
 pub mod deferral;
 pub mod flows;
@@ -15,6 +14,7 @@ pub mod frame;
 mod link;
 mod polls;
 mod receiver;
+pub mod trailers;
 mod validation;
 mod window;
 
@@ -64,7 +64,6 @@ pub struct Channels {
     backlogs: Backlogs,
     pub reports: BacklogReports,
     polls: polls::Polls,
-    pub barriers: barriers::Barriers,
     /// Peers that have a backlog, and room for it.
     ready_peers: VecDeque<ShardId>,
     producer: HolderId,
@@ -86,7 +85,6 @@ impl Channels {
             backlogs: Backlogs::default(),
             reports: BacklogReports::default(),
             polls: Default::default(),
-            barriers: Default::default(),
             ready_peers: VecDeque::new(),
             producer: HolderId::KERNEL,
             transfer_timeouts: TransferTimeouts::default(),
@@ -135,12 +133,6 @@ impl Channels {
             .filter(|(_, range)| !range.is_empty())
             .map(|(peer, range)| (peer, range.end))
             .collect()
-    }
-
-    pub fn is_unacknowledged(&self, peer: ShardId, sequence: u64) -> bool {
-        self.links
-            .get(&peer)
-            .is_some_and(|link| link.get_unacknowledged_range().contains(&sequence))
     }
 
     pub fn schedule_urgent_frame(&mut self, peer: ShardId) {
@@ -229,9 +221,6 @@ impl Kernel {
         item.iter_slots().for_each(|slot| self.adjust_exported_count(slot, 1));
         let link = self.channels.links.entry(peer).or_default();
         self.channels.open_peers.extend((!link.has_open_segment()).then_some(peer));
-        if let Item::Settle(..) = item {
-            link.append_hop_count(self.pending_outcomes.get_current_hop_count());
-        }
         self.store.add_cost(ITEM_COST_NS + link.append_item(item, sender) as u64);
         let is_full = link.is_open_segment_full();
         if is_full || !item.is_lazy() || link.needs_prompt_ack() {
@@ -302,7 +291,6 @@ impl Kernel {
             next_inbound_sequence,
             sender_epoch: self.names.get_epoch() as u32,
             receiver_epoch: peer_epoch,
-            propagating_deciders: self.collect_propagating_deciders(peer),
             signals: Signals { poll_answer: self.take_poll_answer(peer), ..signals },
             first_sequence,
             segments,
@@ -324,7 +312,7 @@ impl Kernel {
             item_count += segment.summary.item_count;
             self.release_segment_targets(&segment.summary.targets);
             for sender in segment.summary.senders {
-                self.report_propagation_progress(sender);
+                self.resume_waiting_sweep(sender);
             }
             segment.summary.charges.into_iter().for_each(|charge| self.remove_charge(charge));
         }
@@ -333,7 +321,6 @@ impl Kernel {
         channel.outbox_item_count -= item_count;
         self.channels.outbox_item_count -= item_count;
         self.schedule_flow_turn(peer);
-        self.resume_waiting_sweeps();
     }
 
     /// Lowers `end` past a bounded number of stored segments that hold no message of `sender`.

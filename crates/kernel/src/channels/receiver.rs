@@ -13,12 +13,6 @@ use crate::{
     storage::{rows::Garbage, schema::ChannelKey},
 };
 
-/// What the items of a segment so far say about its later `Settle` items.
-struct OutcomeContext {
-    decider: HolderId,
-    hop_count: u32,
-}
-
 impl Kernel {
     /// A malformed frame is treated as lost.
     pub(crate) fn receive_frame(&mut self, peer: ShardId, bytes: &[u8]) {
@@ -31,10 +25,6 @@ impl Kernel {
         }
         self.channels.set_producer(HolderId::KERNEL);
         self.receive_acknowledgement(peer, frame.next_inbound_sequence);
-        let channel = self.store.get(ChannelKey(peer));
-        if channel.is_some_and(|channel| frame.next_inbound_sequence >= channel.outbox.start) {
-            self.receive_propagating_deciders(peer, frame.propagating_deciders);
-        }
         if frame.signals.has_deferred_segments {
             self.channels.get_link_mut(peer).record_progress();
         }
@@ -71,13 +61,6 @@ impl Kernel {
             self.receive_poll_query(peer, id);
         }
         self.advance_poll(peer, frame.signals.poll_answer);
-        if let Some(query) = frame.signals.barrier_query {
-            self.receive_barrier_query(peer, query);
-        }
-        if let Some(answer) = frame.signals.barrier_answer {
-            self.receive_barrier_answer(peer, answer);
-        }
-        self.resume_barrier_queries();
         if frame.signals.needs_prompt_ack {
             self.acknowledge_promptly(peer);
         }
@@ -128,21 +111,22 @@ impl Kernel {
             false => self.channels.schedule_lazy_frame(peer, self.now.monotonic),
         }
         self.channels.set_producer(HolderId::KERNEL);
-        let mut context = OutcomeContext { decider: HolderId::KERNEL, hop_count: 0 };
+        let mut decider = HolderId::KERNEL;
         for item in items {
             match task_owner.filter(|_| item.get_message().is_some()) {
                 Some(owner) => {
                     self.bypass_inbox(owner, |kernel| {
-                        kernel.receive_item(peer, item, &mut context)
+                        kernel.receive_item(peer, item, &mut decider)
                     });
                     task_owner.take_if(|_| !self.has_step_budget());
                 }
-                None => self.receive_item(peer, item, &mut context),
+                None => self.receive_item(peer, item, &mut decider),
             }
         }
     }
 
-    fn receive_item(&mut self, peer: ShardId, item: Item, context: &mut OutcomeContext) {
+    /// `decider` is what the last [`Item::Decider`] of the segment has named.
+    fn receive_item(&mut self, peer: ShardId, item: Item, decider: &mut HolderId) {
         if let Err(cause) = self.validate_item(peer, &item) {
             return self.refuse_item(peer, item, cause);
         }
@@ -160,25 +144,23 @@ impl Kernel {
             Item::Chunk(chunk) => self.receive_chunk(peer, chunk),
             Item::ReleaseBody(body) => self.receive_body_release(peer, body),
             Item::Backlog(report) => self.receive_backlog_report(peer, report),
-            Item::Decider(holder) => context.decider = holder,
-            Item::HopCount(hop_count) => context.hop_count = hop_count,
+            Item::Decider(holder) => *decider = holder,
+            Item::HopCount(_) | Item::Confirmation(..) | Item::TrailerMarker(_) => {}
             Item::Settle(promise, outcome) => {
-                let decider = Sender { shard: peer, holder: context.decider };
-                self.run_with_hop_count(context.hop_count.saturating_add(1), |kernel| {
-                    kernel
-                        .run_for_decider(decider, |kernel| kernel.settle_promise(promise, outcome));
-                });
+                let decider = Sender { shard: peer, holder: *decider };
+                self.run_for_decider(decider, |kernel| kernel.settle_promise(promise, outcome));
             }
             Item::Origin(promise, origin) => self.set_origin(promise, origin),
             Item::Rejections(page) => self.apply_rejection_page(*page),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
-            Item::Confirmation(promise, state) => self.set_confirmation(promise, state),
             Item::ReceiptQuery { target, receipt } => self.answer_receipt_query(target, receipt),
             Item::Decrement(identity) => {
                 self.adjust_exported_count(&identity, -1);
                 self.release_identity(&identity);
             }
-            Item::Wait(promise, edge) => self.add_wait_edge(promise, edge),
+            Item::Location(promise, report) => self.store_location(promise, report),
+            Item::WatchProbe(probe) => self.advance_probe(probe),
+            Item::ProbesLost => self.repeat_probes(),
             Item::Probe(promise, probe) => self.deliver_probe(promise, probe),
             Item::CycleSearch(search) => self.queue_garbage(Garbage::CycleSearch(search)),
             Item::ChargeFence(session) => self.send_item(peer, Item::Charge(session, -1)),

@@ -88,11 +88,16 @@ impl Kernel {
             | Item::Chunk(_)
             | Item::ReleaseBody(_)
             | Item::Decider(_)
+            | Item::ProbesLost
+            | Item::TrailerMarker(_)
             | Item::HopCount(_)
             | Item::Origin(..)
             | Item::Backlog(_)
             | Item::Confirmation(..) => Ok(()),
-            Item::Wait(promise, _) | Item::Probe(promise, _) => self.validate_resolvable(*promise),
+            Item::WatchProbe(probe) => self.validate_shard(probe.get_destination()),
+            Item::Location(promise, _) | Item::Probe(promise, _) => {
+                self.validate_resolvable(*promise)
+            }
         }
     }
 
@@ -120,7 +125,9 @@ impl Kernel {
                 promise.is_monitor || self.store.get(PromiseKey(promise)).is_some()
             }
             Identity::Resolver(resolver) => !resolver.promise.is_monitor,
-            Identity::Proof(component) if let Some(holder) = self.find_local_holder(component) => {
+            Identity::Proof(component) | Identity::PrivateProof(component)
+                if let Some(holder) = self.find_local_holder(component) =>
+            {
                 match self.store.find_component(holder) {
                     Some(row) => matches!(row.status, Status::Terminated { has_proof: true, .. }),
                     None => self.is_lost_component(component),

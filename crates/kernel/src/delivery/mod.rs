@@ -2,12 +2,10 @@
 
 pub mod dead_letters;
 pub mod executions;
-pub mod held_results;
 mod inbox;
 pub mod kernel_errors;
 mod letter_reports;
 pub mod one_way_results;
-pub mod proof_order;
 pub mod routing;
 
 use std::{rc::Rc, task::Poll};
@@ -89,7 +87,7 @@ impl Kernel {
         match row.status {
             Status::Running => {}
             Status::Terminated { has_proof: true, .. } => {
-                let proof = Identity::Proof(self.get_component_id(component));
+                let proof = self.get_proof(component);
                 return self.reject_event(component, lane, Reason::Terminated { proof }.into());
             }
             _ => return self.scheduler.block_lane(component, lane),
@@ -106,7 +104,7 @@ impl Kernel {
                 }
                 let lane = self.redirect_unordered_timer(component, lane);
                 match self.select_causal_lane(component, lane) {
-                    Err(number) => self.await_watches(component, selected_lane, number),
+                    Err(wait) => self.hold_waiting_lane(component, selected_lane, wait),
                     Ok(lane) if self.hold_dependent_lane(component, selected_lane, lane) => {}
                     Ok(lane) => self.deliver_event(component, lane, &module, version),
                 }

@@ -54,7 +54,7 @@ impl Kernel {
             return;
         };
         // The termination of `component` ends its pending work, and is not a failure of the message.
-        let proof = Identity::Proof(self.get_component_id(component));
+        let proof = self.get_proof(component);
         if rejection.reason == (Reason::Terminated { proof }) {
             return;
         }

@@ -8,6 +8,7 @@ use crate::{
     Kernel,
     channels::frame::Item,
     identity::{HolderId, Identity, Message},
+    ordering::locations::Location,
     promises::watchers::Successor,
     storage::rows::{Event, Lane},
 };
@@ -32,9 +33,6 @@ pub fn wrap_rejection(text: &str, cause: Rejection<Identity>) -> Rejection<Ident
 impl Kernel {
     /// Takes over the counts of the message's target and arguments.
     pub(crate) fn send_message(&mut self, message: Box<Message>) {
-        if let (Identity::Promise(_), Some(reply)) = (message.target, message.reply) {
-            self.pending_outcomes.add_recent_dependent(reply.promise);
-        }
         if let Some(message) = self.queue_behind_backlog(message) {
             self.route_message(message);
         }
@@ -67,6 +65,11 @@ impl Kernel {
             }
             target => Ok(self.get_location(target.get_component().expect("target is an object"))),
         };
+        if let Ok(shard) = shard
+            && (shard != self.shard || message.forward_count > 0)
+        {
+            self.report_message_location(&mut message, Location::HeldIn(shard));
+        }
         match shard {
             Ok(shard) if shard == self.shard => self.receive_message(message),
             Ok(shard) => self.send_remote_message(shard, message),
@@ -95,8 +98,8 @@ impl Kernel {
         }
         let proofs = Vec::from_iter(message.iter_proofs());
         if !proofs.is_empty() {
-            let is_admin_request = matches!(message.target, Identity::Admin(_));
-            let successor = Successor::Proof { proofs: &proofs, is_admin_request };
+            let is_selective = matches!(message.target, Identity::Admin(_));
+            let successor = Successor::Proof { proofs: &proofs, is_selective };
             self.release_delayed_results(HolderId::from_hosted(component), successor);
         }
         let lane = match message.target {

@@ -12,7 +12,7 @@ const MIN_NAME: LocalName = LocalName { kind: NameKind::Object, epoch: 0, counte
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum OutcomeClass {
     Result,
-    /// `callee` was called, or has decided the error.
+    /// `callee` was called, or has decided or relayed the error. `None` stands for every component.
     Error {
         callee: Option<ComponentId>,
     },
@@ -53,7 +53,8 @@ impl DelayedResults {
         component: HolderId,
         callees: &[ComponentId],
     ) -> BTreeSet<LocalName> {
-        let errors = callees.iter().map(|&callee| OutcomeClass::Error { callee: Some(callee) });
+        let callees = callees.iter().copied().map(Some).chain(callees.first().map(|_| None));
+        let errors = callees.map(|callee| OutcomeClass::Error { callee });
         let list_class = |class| {
             let keys = self.watchers_by_class.range((component, class, MIN_NAME)..);
             keys.take_while(move |key| (key.0, key.1) == (component, class)).map(|key| key.2)

@@ -58,7 +58,9 @@ fn format_identity(identity: &Identity) -> String {
         Identity::Resolver(resolver) => format!("resolver of {}", resolver.promise),
         Identity::StaleResolver => "stale resolver".into(),
         Identity::Component(component) => component.to_string(),
-        Identity::Proof(component) => format!("proof of {component}"),
+        Identity::Proof(component) | Identity::PrivateProof(component) => {
+            format!("proof of {component}")
+        }
         Identity::Admin(component) => format!("admin:{component}"),
         Identity::Spawner => "spawner".into(),
         Identity::Body(body) => body.to_string(),

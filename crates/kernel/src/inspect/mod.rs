@@ -201,7 +201,8 @@ impl Kernel {
             watcher_count: counts.watchers,
             timer_count: counts.timers,
         };
-        Ok(ComponentDetails { summary, manifest, history, tables, storage })
+        let wait = self.describe_wait(holder).or_else(|| self.describe_exit_wait(holder));
+        Ok(ComponentDetails { summary, manifest, history, tables, storage, wait })
     }
 
     fn list_decided_promises(

@@ -21,7 +21,7 @@ use vatwork_types::{
 use crate::{
     KernelConfig,
     channels::{Channels, deferral::DeferredSegments},
-    delivery::{executions::Executions, proof_order::ProofOrder},
+    delivery::executions::Executions,
     flow_control::{
         admission::Admission, backoff::Backoff, downstream::Downstream, ingress::Ingress,
     },
@@ -30,14 +30,10 @@ use crate::{
     inspect::activity::ActivityMeter,
     lifecycle::{
         modules::Modules, restore_hooks::RestoreHookScan, spawn::ShardDirectory, sweeper::Sweeper,
-        termination::TerminationBarriers,
     },
     names::NameAllocator,
-    promises::{
-        confirmations::SubscriberScans, forwarding::Forwarding, pending_outcomes::PendingOutcomes,
-        pending_watches::PendingWatches, propagation::Propagations, settlements::Settlements,
-        upgrade_markers::UpgradeMarkers,
-    },
+    ordering::Ordering,
+    promises::{forwarding::Forwarding, settlements::Settlements, upgrade_markers::UpgradeMarkers},
     quota::disk_limits::DiskLimits,
     scheduler::{GarbageQueue, Scheduler, Task, TaskKind, WorkClass},
     session::Sessions,
@@ -45,7 +41,7 @@ use crate::{
         CacheAccount, Store,
         schema::{
             ChargeKey, ComparedPeersKey, ConfirmedEpochKey, EpochFenceKey, FailedWatcherKey,
-            HeaderKey, SCHEMA_VERSION, TimerRetryKey,
+            HeaderKey, OrderingSwitchKey, SCHEMA_VERSION, TimerRetryKey,
         },
     },
     time::{alarms::Alarms, service_clock::ServiceClock},
@@ -78,17 +74,12 @@ pub struct Kernel {
     pub(crate) forwarding: Forwarding,
     pub(crate) ingress: Ingress,
     pub(crate) modules: Modules,
-    pub(crate) pending_outcomes: PendingOutcomes,
-    pub(crate) pending_watches: PendingWatches,
-    pub(crate) proof_order: ProofOrder,
-    pub(crate) propagations: Propagations,
+    pub(crate) ordering: Ordering,
     pub(crate) restore_hook_scan: RestoreHookScan,
     pub(crate) scheduler: Scheduler,
     pub(crate) sessions: Sessions,
     pub(crate) settlements: Settlements,
-    pub(crate) subscriber_scans: SubscriberScans,
     pub(crate) sweeper: Sweeper,
-    pub(crate) termination_barriers: TerminationBarriers,
     pub(crate) trees: Trees,
     pub(crate) upgrade_markers: UpgradeMarkers,
     pub(crate) garbage: GarbageQueue,
@@ -168,17 +159,12 @@ impl Kernel {
             forwarding: Forwarding::default(),
             ingress: Ingress::default(),
             modules: Modules::default(),
-            pending_outcomes: PendingOutcomes::default(),
-            pending_watches: PendingWatches::default(),
-            proof_order: ProofOrder::default(),
-            propagations: Propagations::default(),
+            ordering: Ordering::default(),
             restore_hook_scan: RestoreHookScan::default(),
             scheduler: Scheduler::default(),
             sessions: Sessions::default(),
             settlements: Settlements::default(),
-            subscriber_scans: SubscriberScans::default(),
             sweeper: Sweeper::default(),
-            termination_barriers: TerminationBarriers::default(),
             trees: Trees::default(),
             upgrade_markers: UpgradeMarkers::default(),
             statistics: ShardStatistics::default(),
@@ -203,13 +189,11 @@ impl Kernel {
     fn resume_work(&mut self) {
         self.propose_epoch();
         self.store.load_table::<ChargeKey>();
+        self.store.load_table::<OrderingSwitchKey>();
         self.store.load_table::<FailedWatcherKey>();
         self.store.load_table::<TimerRetryKey>();
         self.load_lanes();
         self.load_channels();
-        self.load_propagations();
-        self.load_incomplete_joins();
-        self.load_confirmations();
         self.load_delayed_results();
         self.load_settlements();
         self.update_alarm_task();

@@ -41,7 +41,6 @@ impl Kernel {
     fn dispatch_task(&mut self, task: Task) -> TaskState {
         match task.kind {
             TaskKind::Alarms => self.run_alarm_step(),
-            TaskKind::Barriers => self.run_barrier_step(),
             TaskKind::Credit => self.run_credit_step(task.owner),
             TaskKind::DeferredSegments => self.run_deferred_segment_step(task.owner),
             TaskKind::Deliveries => {
@@ -50,13 +49,12 @@ impl Kernel {
             }
             TaskKind::FanOut => self.run_fan_out_step(task),
             TaskKind::FlowQueues => self.run_flow_step(),
+            TaskKind::Flushes => self.run_flush_step(task.owner),
             TaskKind::Frames(source) => self.run_frame_step(source),
             TaskKind::Garbage => self.run_garbage_step(),
             TaskKind::HeldTimers => self.run_held_timer_step(task.owner),
-            TaskKind::JoinTimeouts => self.run_join_timeout_step(),
             TaskKind::Modules => self.run_module_step(),
             TaskKind::Polls => self.run_poll_step(),
-            TaskKind::PropagationQueries => self.run_propagation_query_step(),
             TaskKind::Requests => self.run_request_step(task.owner),
             TaskKind::RestoreHookScan => {
                 self.scan_restore_hooks();
@@ -64,7 +62,6 @@ impl Kernel {
             }
             TaskKind::SessionReview => self.run_session_review_step(),
             TaskKind::Settlements => self.run_settlement_step(task.owner),
-            TaskKind::SubscriberScans => self.run_subscriber_scan_step(),
             TaskKind::Sweep => self.run_sweep_step(task),
             TaskKind::TreeScan => self.run_tree_scan_step(),
         }

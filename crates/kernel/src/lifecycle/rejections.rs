@@ -218,7 +218,7 @@ impl Kernel {
         if !held.is_durable && has_ended(name, self.store.get_component(holder).incarnation) {
             return self.send_rejection_page(holder, get_lifetime(name), &[(name, held)]);
         }
-        let proof = Identity::Proof(self.get_component_id(holder));
+        let proof = self.get_proof(holder);
         self.resolve_promise(held.resolver, Err(Reason::Terminated { proof }.into()));
     }
 }

@@ -1,42 +1,26 @@
-//! Ends a component. Its proof exists only once everything that it sent is saved in the receiving
-//! shards, and its results have [reached their waiters](crate::promises::propagation).
-//! It may then wait for an [outcome barrier](crate::channels::barriers). That brings its results to the followers
-//! that began after they had settled, and the outcome of each resolved promise to the component's messages for it.
-//! Until then its monitors stay pending and its inbox is held.
+//! Ends a component. It [flushes](crate::ordering::exits) the promises that it follows or has sent to, and serves
+//! the promises that it has settled in its own shard. Its proof exists once its messages and results are then saved
+//! in the receiving shards. Until then its monitors stay pending and its inbox is held.
 //!
 //! The proof does not wait for messages whose target promise is unresolved, because that promise
 //! may never settle. Such a message is refused when it does, so that none follows the proof.
 
-use rustc_hash::FxHashMap;
 use vatwork_abi::{Rejection, Value};
 
 use crate::{
     Kernel,
     channels::AcknowledgementStatus,
     delivery::routing::create_failure,
-    identity::{HolderId, Identity, Message, PromiseId, Resolver, Sender},
+    identity::{HolderId, Identity, PromiseId, Sender},
     lifecycle::sweeper::WHOLE_HOLDER,
-    promises::propagation::UNKNOWN_DECIDER,
     storage::{
         rows::{Status, Sweep, SweepPhase},
-        schema::{DeciderKey, FreedRootKindKey, StampsKey, SweepKey},
+        schema::{FreedRootKindKey, StampsKey, SweepKey},
     },
 };
 
 /// The end of a channel that some of the component's items have yet to enter.
 const UNKNOWN_END: u64 = u64::MAX;
-
-/// The barriers of a terminated component under this leader.
-#[derive(Default)]
-struct BarrierProgress {
-    completed_count: u8,
-    /// One of its messages has moved on to another promise during the current barrier.
-    needs_repetition: bool,
-}
-
-/// Has no element for a component with a proof.
-#[derive(Default)]
-pub struct TerminationBarriers(FxHashMap<HolderId, BarrierProgress>);
 
 impl Kernel {
     pub(crate) fn terminate_component(&mut self, component: HolderId, reason: String) {
@@ -55,20 +39,19 @@ impl Kernel {
         self.failed_migrations.remove(&component);
         self.mark_trapped_watcher(component);
         self.sweep_holder(component);
+        self.discard_flushes(component);
     }
 
-    /// Issues the proof if every peer has acknowledged the component's messages and passed on its results.
+    /// Issues the proof if every peer has acknowledged the component's messages and results.
     pub(super) fn await_final_messages(
         &mut self,
         component: HolderId,
         job: &mut Sweep,
     ) -> AcknowledgementStatus {
         let sender = self.get_sender(component);
-        if self.channels.barriers.has_component(component)
+        if !self.flush_exit(component)
             || self.forwarding.get_first_promise(sender).is_some()
             || self.settlements.has_groups(component)
-            || self.settlements.has_groups(UNKNOWN_DECIDER)
-            || self.propagations.is_reported(component)
         {
             job.unacknowledged.clear();
             return AcknowledgementStatus::Awaited;
@@ -87,58 +70,16 @@ impl Kernel {
             status = status.max(peer_status);
             peer_status != AcknowledgementStatus::Complete
         });
-        if status != AcknowledgementStatus::Complete {
-            return status;
+        if status == AcknowledgementStatus::Complete {
+            self.issue_proof(component);
         }
-        // The barrier comes last, so that it also covers the followers that began during the other waits.
-        if self.store.get(DeciderKey(component)).is_some() {
-            self.request_barrier(component);
-            return AcknowledgementStatus::Awaited;
-        }
-        self.issue_proof(component);
         status
     }
 
-    /// `component` uses up `resolver`.
-    pub(crate) fn record_decider(&mut self, component: HolderId, resolver: Resolver) {
-        if resolver.may_have_followers() {
-            self.require_termination_poll(component);
-        }
-    }
-
-    /// `message` begins to wait for a promise. Another shard may have resolved that, even if it is a promise of
-    /// this shard. So each link of a chain needs a barrier that begins after the message has reached it.
-    ///
-    /// Each barrier moves a message past at least one link that was resolved before the termination. One that has
-    /// passed no more links than there were barriers has thus waited for a later resolution, and needs no further barrier.
-    pub(crate) fn record_waiting_message(&mut self, message: &Message) {
-        let Some(holder) = self.find_local_component(message.sender) else { return };
-        match self.store.find_component(holder).map(|row| &row.status) {
-            None | Some(Status::Terminated { has_proof: true, .. }) => {}
-            Some(Status::Terminated { has_proof: false, .. }) => {
-                let progress = self.termination_barriers.0.entry(holder).or_default();
-                if message.forward_count.max(1) > progress.completed_count {
-                    progress.needs_repetition |= self.channels.barriers.has_started(holder);
-                    self.require_termination_poll(holder);
-                }
-            }
-            Some(_) => self.require_termination_poll(holder),
-        }
-    }
-
-    fn require_termination_poll(&mut self, component: HolderId) {
-        if self.store.get(DeciderKey(component)).is_none() {
-            self.store.insert(DeciderKey(component), ());
-        }
-    }
-
-    pub(crate) fn finish_termination_barrier(&mut self, component: HolderId) {
-        let progress = self.termination_barriers.0.entry(component).or_default();
-        progress.completed_count = progress.completed_count.saturating_add(1);
-        if !std::mem::take(&mut progress.needs_repetition) {
-            self.store.remove(DeciderKey(component));
-        }
-        self.resume_waiting_sweep(component);
+    /// Names a shard whose acknowledgement the proof of `component` waits for.
+    pub(crate) fn describe_exit_wait(&mut self, component: HolderId) -> Option<String> {
+        let job = self.store.get(SweepKey(component, SweepPhase::FinalMessages, WHOLE_HOLDER))?;
+        Some(format!("shard={}, to acknowledge its last messages", job.unacknowledged.first()?.0))
     }
 
     /// Decides whether a message of `sender` that has waited for a promise can go on to its target.
@@ -168,10 +109,10 @@ impl Kernel {
         {
             *has_proof = true;
         }
-        self.termination_barriers.0.remove(&holder);
+        self.discard_flushes(holder);
         self.scheduler.wake_component(holder);
         let component = self.get_component_id(holder);
-        let proof = Value::from_slot(Identity::Proof(component));
+        let proof = Value::from_slot(self.get_proof(holder));
         self.settle_promise(PromiseId::from_monitored(component), Ok(proof));
     }
 }

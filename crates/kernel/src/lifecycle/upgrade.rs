@@ -98,6 +98,9 @@ impl Kernel {
         if options.dry_run {
             self.retain_dry_run_module(hash);
         }
+        if module.is_ok() && self.delay_premature_admin_request(component) {
+            return;
+        }
         let result =
             module.and_then(|module| self.run_start(component, hash, &module, arguments, options));
         if let Err(error) = result {

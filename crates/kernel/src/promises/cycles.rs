@@ -17,7 +17,8 @@ use crate::{
     Kernel,
     channels::frame::Item,
     delivery::routing::create_failure,
-    identity::{Identity, Message, PromiseId, Resolver},
+    identity::PromiseId,
+    ordering::locations::{Location, LocationReport},
     storage::{rows::Garbage, schema::PromiseKey},
 };
 
@@ -25,31 +26,31 @@ use crate::{
 const MAX_STEP_EDGE_COUNT: usize = 32;
 const EDGE_COST_NS: u64 = 300;
 
-/// That a promise waits for `awaited`. It holds no count: a promise without a row is in no cycle.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct WaitEdge {
-    awaited: PromiseId,
-    /// [`Resolver::wait_count`], which orders the edges that different shards report.
-    sequence: u32,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
     origin: PromiseId,
     round: u8,
 }
 
-/// The part of an unsettled promise's record that cycle detection uses.
+/// The [location](crate::ordering::locations) of an unsettled promise, and its part in cycle detection.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct WaitState {
     /// The last probe that continued from this promise, or that will once it has an edge.
     probe: Probe,
-    edge: Option<WaitEdge>,
+    report: Option<LocationReport>,
 }
 
 impl WaitState {
+    pub fn get_report(&self) -> Option<LocationReport> {
+        self.report
+    }
+
+    /// The end of its edge. A monitor has no resolver, and so is in no cycle.
     pub fn get_awaited(&self) -> Option<PromiseId> {
-        self.edge.map(|edge| edge.awaited)
+        match self.report?.location {
+            Location::WaitsFor(promise) if !promise.is_monitor => Some(promise),
+            _ => None,
+        }
     }
 }
 
@@ -69,39 +70,20 @@ fn select_probe(stored: Probe, arriving: Probe) -> Option<Probe> {
 }
 
 impl Kernel {
-    /// Reports that `resolver` is about to be stored until `awaited` settles.
-    pub(crate) fn report_wait(&mut self, resolver: &mut Resolver, awaited: PromiseId) {
-        if awaited.is_monitor || self.store.get_promise(awaited).outcome.is_some() {
-            return;
-        }
-        resolver.wait_count = resolver.wait_count.saturating_add(1);
-        let (promise, edge) =
-            (resolver.promise, WaitEdge { awaited, sequence: resolver.wait_count });
-        match promise.shard == self.shard {
-            true => self.add_wait_edge(promise, edge),
-            false => self.send_item(promise.shard, Item::Wait(promise, edge)),
-        }
-    }
-
-    /// Calls [`Self::report_wait`] for each resolver in `message`.
-    pub(crate) fn report_message_waits(&mut self, message: &mut Message, awaited: PromiseId) {
-        let arguments = message.arguments.slots.iter_mut().filter_map(|slot| match slot {
-            Identity::Resolver(resolver) => Some(resolver),
-            _ => None,
-        });
-        arguments
-            .chain(&mut message.reply)
-            .for_each(|resolver| self.report_wait(resolver, awaited));
-    }
-
-    pub(crate) fn add_wait_edge(&mut self, promise: PromiseId, edge: WaitEdge) {
+    /// Stores `report` in the record of `promise`, unless that has a later one or is settled.
+    pub(crate) fn store_location(&mut self, promise: PromiseId, report: LocationReport) {
         let Some(state) = self.find_wait_state(promise) else { return };
         let probe = Probe { origin: promise, round: 0 };
-        let state = state.get_or_insert_with(|| Box::new(WaitState { probe, edge: None }));
-        if state.edge.is_none_or(|known| known.sequence <= edge.sequence) {
-            state.edge = Some(edge);
-            let probe = state.probe;
-            self.deliver_probe(edge.awaited, probe);
+        let state = state.get_or_insert_with(|| Box::new(WaitState { probe, report: None }));
+        if state.report.is_none_or(|known| report.supersedes(known)) {
+            let previous = state.get_awaited();
+            state.report = Some(report);
+            // A probe that took one edge twice would show a cycle.
+            if let Some(awaited) = state.get_awaited().filter(|awaited| Some(*awaited) != previous)
+            {
+                let probe = state.probe;
+                self.deliver_probe(awaited, probe);
+            }
         }
     }
 
@@ -123,16 +105,15 @@ impl Kernel {
         match self.find_wait_state(promise)? {
             Some(state) if state.probe.origin == probe.origin => {
                 // A retried call ends through its attempt, which adds the earlier interruption.
-                let attempt =
-                    state.get_awaited().filter(|awaited| self.is_attempt_of(*awaited, promise));
+                let attempt = self.find_current_attempt(promise);
                 let rejection = create_failure("promises wait for each other in a cycle");
                 self.settle_promise(attempt.unwrap_or(promise), Err(rejection));
             }
             Some(state) => {
                 state.probe = select_probe(state.probe, probe)?;
-                return Some((state.edge?.awaited, state.probe));
+                return Some((state.get_awaited()?, state.probe));
             }
-            state => *state = Some(Box::new(WaitState { probe, edge: None })),
+            state => *state = Some(Box::new(WaitState { probe, report: None })),
         }
         None
     }

@@ -16,6 +16,7 @@ use crate::{
     Kernel,
     channels::Sink,
     identity::{Identity, Message, PromiseId, Sender},
+    ordering::{exits::Dependent, locations::Location},
     quota::get_message_charge,
     storage::{
         rows::{Promise, SenderEnds, push_index},
@@ -85,11 +86,10 @@ impl Kernel {
 
     /// Holds `message` until its target, `promise`, is settled.
     pub(crate) fn pipeline_message(&mut self, promise: PromiseId, mut message: Box<Message>) {
-        self.report_message_waits(&mut message, promise);
         let row = self.store.get_promise(promise);
         // A rejection is copied for each message, so it needs the budget of the settlement queue.
         if !matches!(row.outcome, Some(Ok(_))) {
-            self.record_waiting_message(&message);
+            self.report_message_location(&mut message, Location::WaitsFor(promise));
             self.append_message(promise, message);
             return self.request_outcome(promise, true);
         }
@@ -113,6 +113,7 @@ impl Kernel {
         }
         let index = push_index(&mut self.get_promise_mut(promise).messages);
         self.add_charge(get_message_charge(&message));
+        self.add_dependent(message.sender, promise, Dependent::Message(index));
         self.check_message_credit(Sink::Promise(promise), &message);
         self.store.insert(PipelinedKey(promise, index), message);
     }
@@ -158,11 +159,14 @@ impl Kernel {
                 _ => break,
             }
         }
+        let index = self.store.get_promise(promise).messages.start;
         let message = self.pop_queued_message(promise);
+        let sender = message.sender;
         match message.target == Identity::Promise(promise) {
             true => self.forward_message(promise, message),
             false => self.route_message(message),
         }
+        self.remove_dependent(sender, promise, Dependent::Message(index));
     }
 
     fn pop_queued_message(&mut self, promise: PromiseId) -> Box<Message> {

@@ -4,14 +4,9 @@
 //! which subscribes once, when something there first waits for it. A settled promise forwards the
 //! messages that were sent to it before it notifies any subscriber.
 
-pub mod confirmations;
 pub mod cycles;
 pub mod forwarding;
-pub mod incomplete_joins;
 pub mod origins;
-pub mod pending_outcomes;
-pub mod pending_watches;
-pub mod propagation;
 mod retried_calls;
 pub mod settlements;
 pub mod upgrade_markers;
@@ -29,11 +24,12 @@ use crate::{
         HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain,
         iter_outcome_slots,
     },
+    ordering::{exits::Dependent, locations::Location},
     quota::get_follower_charge,
     references::{bodies::iter_outcome_bodies, is_counted},
     storage::{
         rows::{Garbage, Promise, Status, Subscriber, Subscription, adjust_count, push_index},
-        schema::{ConfirmationKey, PromiseKey, SubscriberKey},
+        schema::{PromiseKey, SubscriberKey},
     },
 };
 
@@ -75,18 +71,20 @@ impl Kernel {
         }
     }
 
-    fn get_monitor_outcome(&mut self, component: ComponentId) -> Option<Outcome<Identity>> {
+    pub(crate) fn get_monitor_outcome(
+        &mut self,
+        component: ComponentId,
+    ) -> Option<Outcome<Identity>> {
         let holder = self.find_local_holder(component)?;
         let Some(row) = self.store.find_component(holder) else {
             return Some(Err(self.reject_absent_component(component)));
         };
         matches!(row.status, Status::Terminated { has_proof: true, .. })
-            .then(|| Ok(Value::from_slot(Identity::Proof(component))))
+            .then(|| Ok(Value::from_slot(self.get_proof(holder))))
     }
 
     fn free_promise(&mut self, promise: PromiseId) {
         let row = self.store.remove(PromiseKey(promise)).expect("freed promise has a row");
-        self.store.remove(ConfirmationKey(promise));
         if let Some(parent) = row.parent {
             self.send_item(parent, Item::Decrement(Identity::Promise(promise)));
         }
@@ -142,7 +140,6 @@ impl Kernel {
             && !has_large_response
             && !row.first_subscriber.as_ref().is_some_and(Subscriber::is_follower)
             && !self.is_final_attempt(promise);
-        self.store.remove(ConfirmationKey(promise));
         if let Some(charge) = charge {
             self.add_charge(charge);
         }
@@ -180,8 +177,7 @@ impl Kernel {
             &mut subscriber
         {
             self.add_charge(get_follower_charge(*resolver));
-            self.report_wait(resolver, promise);
-            self.pending_outcomes.add_recent_dependent(resolver.promise);
+            self.report_location(resolver, Location::WaitsFor(promise));
         }
         let is_follower = subscriber.is_follower();
         let row = self.get_promise_mut(promise);
@@ -191,19 +187,18 @@ impl Kernel {
             _ => self.store.insert(SubscriberKey(promise, index), subscriber.clone()),
         }
         self.request_outcome(promise, is_follower);
-        let subscription = Subscription { promise, index };
-        self.initialize_subscriber(subscription, subscriber);
-        subscription
+        if let Subscriber::ComponentFollower(_, component) = subscriber {
+            self.add_dependent(self.get_sender(component), promise, Dependent::Follower(index));
+        }
+        Subscription { promise, index }
     }
 
     /// Ends `subscription`, whether or not it has been notified.
     pub(crate) fn remove_subscription(&mut self, subscription: Subscription) {
-        self.end_pending_watch(subscription);
         let Subscription { promise, index } = subscription;
         let row = self.get_promise_mut(promise);
         if index == 0 {
             row.first_subscriber = None;
-            self.confirm_retried_call(promise);
         } else if row.subscribers.contains(&index) {
             self.store.delete(SubscriberKey(promise, index));
         }
@@ -219,7 +214,6 @@ impl Kernel {
         }
         if is_proxy && !std::mem::replace(&mut row.is_subscribed, true) {
             row.reference_count += 1;
-            self.await_confirmation(promise);
             self.send_item(promise.shard, Item::Subscribe(promise));
         }
         if is_proxy && may_settle_promises && !promise.is_monitor {
@@ -227,11 +221,8 @@ impl Kernel {
         }
     }
 
-    /// The subscription has crossed one channel, which counts as a hop of its answer.
     pub(crate) fn handle_subscribe(&mut self, source: ShardId, promise: PromiseId) {
-        self.run_with_hop_count(1, |kernel| {
-            kernel.add_subscriber(promise, Subscriber::Shard(source))
-        });
+        self.add_subscriber(promise, Subscriber::Shard(source));
     }
 
     /// Returns the outcome of a settled promise, without counts of its own.
@@ -278,8 +269,9 @@ impl Kernel {
         self.relay_origin(promise, resolver.promise, component);
         let outcome = self.exchange_for_outcome(promise);
         let resolver = Resolver { role: ResolverRole::ForwardedCall, ..resolver };
-        let hop_count = self.pending_outcomes.take_dependent_hop_count(resolver.promise);
-        self.run_with_hop_count(hop_count, |kernel| kernel.resolve_promise(resolver, outcome));
+        // The exit of `component` waits for what it has relayed.
+        let relay = self.get_sender(component.unwrap_or(HolderId::KERNEL));
+        self.run_for_decider(relay, |kernel| kernel.resolve_promise(resolver, outcome));
     }
 
     fn forward_message(&mut self, promise: PromiseId, mut message: Box<Message>) {
@@ -301,13 +293,13 @@ impl Kernel {
                 self.route_message(message);
             }
             Err(rejection) => {
-                let hop_count = match message.reply {
-                    Some(reply) => self.pending_outcomes.take_dependent_hop_count(reply.promise),
-                    None => self.pending_outcomes.get_current_hop_count(),
-                };
-                self.run_with_hop_count(hop_count, |kernel| {
-                    kernel.return_to_sender(message, rejection)
-                });
+                if let Some(reply) = message.reply
+                    && self.store.get_promise(promise).outcome.as_ref().is_some_and(Result::is_err)
+                    && let Some(origin) = self.find_origin(promise)
+                {
+                    self.send_origin(reply.promise, origin);
+                }
+                self.return_to_sender(message, rejection);
             }
         }
     }

@@ -8,19 +8,19 @@ use vatwork_types::ComponentId;
 use crate::{
     Kernel,
     channels::frame::Item,
-    identity::{HolderId, PromiseId, Sender},
+    identity::{HolderId, PromiseId, Sender, iter_outcome_slots},
     storage::{
         rows::{Promise, Status},
         schema::PromiseKey,
     },
 };
 
-/// Bounds the size of an origin, which each promise of a chain stores.
+/// Bounds the size of an origin, which each promise of a chain stores, unless its outcome contains a proof.
 const MAX_FOLLOWER_COUNT: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
-    /// `None` if it is unknown.
+    /// `None` for the kernel, or if it is unknown.
     pub decider: Option<ComponentId>,
     pub followers: Followers,
 }
@@ -31,7 +31,7 @@ pub enum Followers {
     /// The outcome has not been relayed.
     None,
     Unknown,
-    /// Each component that relayed the outcome before its proof was issued. At most [`MAX_FOLLOWER_COUNT`].
+    /// Each component that relayed the outcome before its proof was issued.
     Known(Box<[ComponentId]>),
 }
 
@@ -41,10 +41,10 @@ impl Followers {
     }
 
     /// The followers after one more relay, which adds `component` if that is present.
-    fn add_relay(&self, component: Option<ComponentId>) -> Self {
+    fn add_relay(&self, component: Option<ComponentId>, max_count: usize) -> Self {
         let known = self.as_slice();
         let added = component.filter(|component| !known.contains(component));
-        match *self == Self::Unknown || (added.is_some() && known.len() >= MAX_FOLLOWER_COUNT) {
+        match *self == Self::Unknown || (added.is_some() && known.len() >= max_count) {
             true => Self::Unknown,
             false => Self::Known(known.iter().copied().chain(added).collect()),
         }
@@ -54,11 +54,16 @@ impl Followers {
 impl Origin {
     pub const UNKNOWN: Self = Self { decider: None, followers: Followers::Unknown };
 
-    fn from_decider(Sender { shard, holder }: Sender) -> Self {
-        match holder.is_session || holder.epoch == HolderId::KERNEL.epoch {
-            true => Self::UNKNOWN,
-            false => Self { decider: Some(holder.to_component(shard)), followers: Followers::None },
-        }
+    fn from_decider(sender: Sender) -> Self {
+        let is_component =
+            !sender.holder.is_session && sender.holder.epoch != HolderId::KERNEL.epoch;
+        Self { decider: is_component.then(|| sender.to_component()), followers: Followers::None }
+    }
+
+    /// The components that have decided or relayed the outcome. `None` stands for every component.
+    pub fn iter_contributors(&self) -> impl Iterator<Item = Option<ComponentId>> {
+        let components = self.decider.iter().chain(self.followers.as_slice()).copied();
+        components.map(Some).chain((self.followers == Followers::Unknown).then_some(None))
     }
 }
 
@@ -95,6 +100,22 @@ impl Promise {
 }
 
 impl Kernel {
+    /// Attributes the outcomes that `action` passes on to `decider`.
+    pub(crate) fn run_for_decider(&mut self, decider: Sender, action: impl FnOnce(&mut Self)) {
+        let previous = self.settlements.current_decider.replace(decider);
+        action(self);
+        self.settlements.current_decider = previous;
+    }
+
+    pub(super) fn get_current_decider(&self) -> Sender {
+        self.settlements.current_decider.unwrap_or(self.get_sender(self.channels.get_producer()))
+    }
+
+    /// The holder whose exit waits for the outcomes that are passed on now. That of another shard does not.
+    pub(crate) fn get_local_decider(&self) -> HolderId {
+        self.find_local_sender(self.get_current_decider()).unwrap_or(HolderId::KERNEL)
+    }
+
     pub(super) fn find_origin(&mut self, promise: PromiseId) -> Option<Origin> {
         self.store.get(PromiseKey(promise))?.find_origin(promise)
     }
@@ -108,7 +129,7 @@ impl Kernel {
         }
     }
 
-    fn send_origin(&mut self, promise: PromiseId, origin: Origin) {
+    pub(super) fn send_origin(&mut self, promise: PromiseId, origin: Origin) {
         match promise.shard == self.shard {
             true => self.set_origin(promise, origin),
             false => self.send_item(promise.shard, Item::Origin(promise, origin)),
@@ -123,13 +144,24 @@ impl Kernel {
         component: Option<HolderId>,
     ) {
         let Some(Origin { decider, followers }) = self.find_origin(promise) else { return };
-        let followers = component.map_or(Followers::Unknown, |component| {
-            // An outcome that is relayed after the proof of `component` can depend on that proof.
-            let status = self.store.find_component(component).map(|row| &row.status);
-            let has_proof =
-                matches!(status, None | Some(Status::Terminated { has_proof: true, .. }));
-            followers.add_relay((!has_proof).then(|| self.get_component_id(component)))
-        });
+        let followers = match component {
+            None => Followers::Unknown,
+            Some(component) => {
+                // An outcome that is relayed after the proof of `component` can depend on that proof.
+                let status = self.store.find_component(component).map(|row| &row.status);
+                let has_proof =
+                    matches!(status, None | Some(Status::Terminated { has_proof: true, .. }));
+                // Two results with proofs would wait for each other if both listed every component.
+                let outcome = &self.store.get_promise(promise).outcome;
+                let is_complete = outcome
+                    .iter()
+                    .flat_map(iter_outcome_slots)
+                    .any(|slot| slot.as_proof().is_some());
+                let max_count = if is_complete { usize::MAX } else { MAX_FOLLOWER_COUNT };
+                followers
+                    .add_relay((!has_proof).then(|| self.get_component_id(component)), max_count)
+            }
+        };
         self.send_origin(follower, Origin { decider, followers });
     }
 

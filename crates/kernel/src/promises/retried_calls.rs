@@ -15,9 +15,10 @@ use crate::{
     Kernel,
     delivery::kernel_errors::is_kernel_error,
     identity::{HolderId, Identity, PromiseId, Resolver, ResolverRole, iter_outcome_slots},
+    ordering::locations::{Location, LocationReport},
     storage::{
         rows::{Referent, Subscriber},
-        schema::{EntryKey, PromiseKey, UnconfirmedAttemptKey, WatcherKey},
+        schema::{EntryKey, PromiseKey, WatcherKey},
     },
     transaction::get_schema_name,
 };
@@ -49,11 +50,25 @@ impl Kernel {
         !is_kernel_error(&error)
     }
 
-    /// If the new watcher `name` belongs to a retried call, records that the author's promise waits for it.
-    pub(super) fn report_attempt(&mut self, component: HolderId, name: LocalName) {
-        if let Some(Attempt { result, mut resolver, .. }) = self.find_attempt(component, name) {
-            self.report_wait(&mut resolver, result);
+    /// If the watcher `name` belongs to a retried call, reports whether the author's promise waits for its attempt.
+    /// That ends when the kernel does not pass the attempt's outcome on.
+    pub(super) fn report_attempt(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        is_awaited: bool,
+    ) {
+        if let Some(Attempt { result, resolver, .. }) = self.find_attempt(component, name) {
+            let location =
+                if is_awaited { Location::WaitsFor(result) } else { Location::HeldIn(self.shard) };
+            self.store_location(resolver.promise, LocationReport::from_stored(resolver, location));
         }
+    }
+
+    /// The attempt that the promise of a retried call waits for.
+    pub(crate) fn find_current_attempt(&mut self, promise: PromiseId) -> Option<PromiseId> {
+        let attempt = self.store.get(PromiseKey(promise))?.wait_state.as_ref()?.get_awaited()?;
+        self.is_attempt_of(attempt, promise).then_some(attempt)
     }
 
     /// Returns `None` unless the watcher `name` belongs to a retried call that needs no further attempt.
@@ -63,24 +78,16 @@ impl Kernel {
         name: LocalName,
     ) -> Option<Attempt> {
         let attempt = self.find_attempt(component, name)?;
+        self.store.get_live_incarnation(component)?;
         find_upgraded_component(self.store.get_promise(attempt.result)).is_none().then_some(attempt)
     }
 
-    /// The promise that the author holds, if the watcher `name` belongs to a retried call.
-    pub(super) fn find_retried_promise(
-        &mut self,
-        component: HolderId,
-        name: LocalName,
-    ) -> Option<PromiseId> {
-        Some(self.find_attempt(component, name)?.resolver.promise)
-    }
-
     /// Whether `result` belongs to the current attempt of the retried call whose author holds `promise`.
-    pub(super) fn is_attempt_of(&mut self, result: PromiseId, promise: PromiseId) -> bool {
+    fn is_attempt_of(&mut self, result: PromiseId, promise: PromiseId) -> bool {
         match self.store.get(PromiseKey(result)).and_then(|row| row.first_subscriber.as_ref()) {
-            Some(&Subscriber::Watcher(component, name)) => {
-                self.find_retried_promise(component, name) == Some(promise)
-            }
+            Some(&Subscriber::Watcher(component, name)) => self
+                .find_attempt(component, name)
+                .is_some_and(|attempt| attempt.resolver.promise == promise),
             _ => false,
         }
     }
@@ -94,7 +101,6 @@ impl Kernel {
         if get_schema_name(&self.store.get_component(component).schemas, handler) != RETRY_HANDLER {
             return None;
         }
-        self.store.get_live_incarnation(component)?;
         let entry = self.store.get(EntryKey(component, resolver_name))?;
         let Referent::Resolver(held) = entry.referent else { return None };
         // Only for the component's own promise can a reason pass unwrapped without misleading a caller.
@@ -148,8 +154,6 @@ impl Kernel {
             self.set_origin(promise, origin);
         }
         self.update_resolver(component, resolver_name, None);
-        // The watches of `promise` stay pending until they are served.
-        self.store.remove(UnconfirmedAttemptKey(result));
         self.remove_watcher(component, name);
         self.settle_promise(promise, outcome);
     }

@@ -13,10 +13,10 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use vatwork_abi::{Reason, Rejection};
 
-use super::pending_outcomes::{UNKNOWN_HOP_COUNT, WorkKey};
 use crate::{
     Kernel,
-    identity::{HolderId, Identity, PromiseId},
+    identity::{HolderId, Identity, PromiseId, Sender},
+    ordering::exits::Dependent,
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         KeyRange,
@@ -44,7 +44,6 @@ struct QueuedGroup {
     index: u64,
     /// The `index` of the group that began its cascade of followers.
     origin: u64,
-    hop_count: u32,
 }
 
 #[derive(Default)]
@@ -56,10 +55,12 @@ pub struct Settlements {
     /// By decider. No count is 0.
     group_counts: FxHashMap<HolderId, usize>,
     next_index: u64,
-    /// A barrier may wait for the groups before this index, so they take no more dependents.
+    /// A timer may wait for the groups before this index, so they take no more dependents.
     sealed_end: u64,
     /// The `origin` of the group that is being served.
     running_origin: Option<u64>,
+    /// Of the outcome that is being passed on. `None` stands for the running task's owner.
+    pub(super) current_decider: Option<Sender>,
 }
 
 impl Settlements {
@@ -70,15 +71,18 @@ impl Settlements {
     }
 
     /// The origin of the running cascade, or else of a new one.
-    pub(super) fn obtain_origin(&mut self) -> u64 {
+    fn obtain_origin(&mut self) -> u64 {
         self.next_index += 1;
         self.running_origin.unwrap_or(self.next_index - 1)
     }
 
-    /// Whether every barrier waits for the running cascade, or for a new one, exactly if it waits for `origin`.
-    pub(super) fn is_covered_by(&self, origin: u64) -> bool {
-        self.running_origin == Some(origin)
-            || self.running_origin.unwrap_or(self.next_index).min(origin) >= self.sealed_end
+    pub fn iter_queued_promises(&self) -> impl ExactSizeIterator<Item = PromiseId> {
+        self.groups.keys().copied()
+    }
+
+    /// Whether the settled `promise` has dependents to serve.
+    pub fn is_queued(&self, promise: PromiseId) -> bool {
+        self.groups.contains_key(&promise)
     }
 
     pub fn has_groups(&self, decider: HolderId) -> bool {
@@ -104,7 +108,7 @@ fn get_first_turn_task(owner: HolderId) -> Task {
 }
 
 /// The component whose upgrade rejected `promise`.
-pub(super) fn find_upgraded_component(promise: &Promise) -> Option<Identity> {
+pub fn find_upgraded_component(promise: &Promise) -> Option<Identity> {
     match promise.outcome {
         Some(Err(Rejection { reason: Reason::Upgraded { component, .. }, .. })) => Some(component),
         _ => None,
@@ -123,31 +127,24 @@ impl Kernel {
                     Some(DependentGroup { message_end, subscriber_end, ..group });
             }
             self.settlements.next_index = index;
-            self.run_with_hop_count(UNKNOWN_HOP_COUNT, |kernel| {
-                kernel.register_group(HolderId::KERNEL, group, true);
-            });
-            self.inherit_unserved_watches(group.promise);
+            self.register_group(HolderId::KERNEL, group, true);
         }
-        // Inherited flow queues have the origin 0, even if no group has.
-        self.settlements.obtain_origin();
         self.settlements.seal_origins();
     }
 
     /// Queues the dependents of a promise that has just settled.
     pub(super) fn queue_settlement(&mut self, promise: PromiseId) {
-        let decider = self.obtain_decider_id();
+        let decider = self.get_local_decider();
         let has_unknown_followers = promise.is_monitor || self.is_final_attempt(promise);
         self.add_group(promise, decider, has_unknown_followers);
     }
 
     /// Queues the newest dependent of a promise that had settled before.
     pub(super) fn queue_late_dependent(&mut self, promise: PromiseId, may_settle_promises: bool) {
-        let decider = if may_settle_promises { self.obtain_decider_id() } else { HolderId::KERNEL };
+        let decider = if may_settle_promises { self.get_local_decider() } else { HolderId::KERNEL };
         let group = self.create_group(promise, decider);
         let Settlements { groups, sealed_end, running_origin, .. } = &self.settlements;
-        if let Some(&QueuedGroup { index, origin, hop_count }) =
-            groups.get(&promise).and_then(VecDeque::back)
-            && hop_count == self.pending_outcomes.get_current_hop_count()
+        if let Some(&QueuedGroup { index, origin }) = groups.get(&promise).and_then(VecDeque::back)
             && running_origin.map_or(origin >= *sealed_end, |running| running == origin)
             && let Some(last) = self.store.get_mut(SettlementKey(index))
             && last.decider == decider
@@ -187,17 +184,13 @@ impl Kernel {
     ) {
         let index = self.settlements.next_index;
         let origin = self.settlements.obtain_origin();
-        let hop_count = self.pending_outcomes.get_current_hop_count();
-        if self.is_awaited_by_barriers(promise) {
-            self.pending_outcomes.add_work(WorkKey { hop_count, origin });
-        }
         self.raise_settlement_barrier(index, promise, origin);
         if has_unknown_followers {
             self.alarms.settlement_barrier.record_unknown_followers(index);
         }
         *self.settlements.group_counts.entry(decider).or_default() += 1;
         let groups = self.settlements.groups.entry(promise).or_default();
-        groups.push_back(QueuedGroup { index, origin, hop_count });
+        groups.push_back(QueuedGroup { index, origin });
         if groups.len() == 1 {
             self.begin_forwarding(promise);
             self.push_settlement(
@@ -207,17 +200,11 @@ impl Kernel {
         }
     }
 
-    /// The rejections of an upgrade are paced by deliveries, so a suspension could withhold every proof.
-    fn is_awaited_by_barriers(&mut self, promise: PromiseId) -> bool {
-        find_upgraded_component(self.store.get_promise(promise)).is_none()
-    }
-
     /// Ends the first group of `promise`, and returns whether it has another.
     fn finish_group(&mut self, promise: PromiseId) -> bool {
         let Settlements { groups, group_counts, .. } = &mut self.settlements;
         let queue = groups.get_mut(&promise).expect("promise is queued");
-        let QueuedGroup { index, origin, hop_count } =
-            queue.pop_front().expect("queued promise has a group");
+        let QueuedGroup { index, .. } = queue.pop_front().expect("queued promise has a group");
         let has_more = !queue.is_empty();
         if !has_more {
             groups.remove(&promise);
@@ -227,12 +214,9 @@ impl Kernel {
         *count -= 1;
         if *count == 0 {
             group_counts.remove(&decider);
-            self.report_propagation_progress(decider);
+            self.resume_waiting_sweep(decider);
         }
         self.lower_settlement_barrier(index);
-        if self.is_awaited_by_barriers(promise) {
-            self.remove_outcome_work(WorkKey { hop_count, origin });
-        }
         has_more
     }
 
@@ -326,7 +310,7 @@ impl Kernel {
     /// Serves a message or a subscriber, or ends a group. Returns false once no group is left.
     fn serve_next_dependent(&mut self, promise: PromiseId) -> bool {
         self.store.add_cost(STEP_COST_NS);
-        let QueuedGroup { index, origin, hop_count } = self.settlements.groups[&promise][0];
+        let QueuedGroup { index, origin } = self.settlements.groups[&promise][0];
         let group = *self.store.get(SettlementKey(index)).expect("group has a row");
         let Promise { messages, outcome, .. } = self.store.get_promise(promise);
         // A fulfilled promise gains only messages that were sent before it settled.
@@ -341,11 +325,9 @@ impl Kernel {
         }
         self.settlements.running_origin = Some(origin);
         let decider = self.get_sender(group.decider);
-        self.run_with_hop_count(hop_count, |kernel| {
-            kernel.run_for_decider(decider, |kernel| match subscriber {
-                Some(subscriber) => kernel.notify_subscriber(promise, subscriber),
-                None => kernel.forward_next_message(promise),
-            });
+        self.run_for_decider(decider, |kernel| match subscriber {
+            Some(subscriber) => kernel.notify_subscriber(promise, subscriber),
+            None => kernel.forward_next_message(promise),
         });
         self.settlements.running_origin = None;
         true
@@ -377,11 +359,19 @@ impl Kernel {
             0 => row.first_subscriber.take(),
             _ => self.store.remove(SubscriberKey(promise, index)),
         };
-        let subscription = Subscription { promise, index };
-        if let Some(Subscriber::Watcher(component, name)) = subscriber {
-            self.update_incomplete_join(component, name, subscription);
+        match subscriber {
+            Some(Subscriber::Watcher(component, name)) => {
+                self.serve_watch(component, name, Subscription { promise, index });
+            }
+            Some(Subscriber::ComponentFollower(_, component)) => {
+                self.remove_dependent(
+                    self.get_sender(component),
+                    promise,
+                    Dependent::Follower(index),
+                );
+            }
+            _ => {}
         }
-        self.end_pending_watch(subscription);
         if subscriber.is_some() || index + 1 == end {
             return subscriber;
         }

@@ -8,7 +8,6 @@ use vatwork_types::{ComponentId, TraceId};
 use super::origins::Origin;
 use crate::{
     Kernel,
-    delivery::held_results::{compute_held_lane, list_sources},
     flow_control::delayed_results::OutcomeClass,
     identity::{HolderId, Identity, PromiseId, RetryChain, iter_outcome_slots},
     storage::{
@@ -37,10 +36,9 @@ impl Trigger {
 /// An event that is about to join an inbox.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Successor<'a> {
-    /// It follows results, and the errors that components return. In an admin request, which a queued error
-    /// would fail, or to a component that multiplies its retries, it follows only the errors that `proofs` were
-    /// called for or have decided.
-    Proof { proofs: &'a [ComponentId], is_admin_request: bool },
+    /// It follows results, and the errors that components return. If it `is_selective`, or its receiver multiplies
+    /// its retries, it follows only the errors that `proofs` were called for, have decided or have relayed.
+    Proof { proofs: &'a [ComponentId], is_selective: bool },
     /// It follows only results, or a periodic timer would end all back-off.
     Timer,
 }
@@ -97,18 +95,19 @@ impl Kernel {
         let subscribe =
             |promise| self.add_subscriber(promise, Subscriber::Watcher(component, name));
         let subscriptions: Vec<_> = promises.into_iter().map(subscribe).collect();
+        self.index_watches(component, &subscriptions);
         let unsettled_count = subscriptions.len();
         let watcher =
             Watcher { handler, context, subscriptions, unsettled_count, alarm_time_us, trace };
         self.recount_record(component, watcher.get_context_role(), None, Some(&watcher.context));
         self.store.insert(WatcherKey(component, name), watcher);
-        self.report_attempt(component, name);
+        self.report_attempt(component, name, true);
     }
 
     /// Does nothing if the watcher is already gone.
     pub(crate) fn remove_watcher(&mut self, component: HolderId, name: LocalName) {
         let Some(watcher) = self.store.remove(WatcherKey(component, name)) else { return };
-        self.remove_incomplete_join(component, name);
+        self.end_watches(component, name, &watcher.subscriptions);
         self.store.remove(FailedWatcherKey(component, name));
         self.store.remove(TimerRetryKey(component, name));
         if self.store.get_live_incarnation(component).is_some() {
@@ -121,7 +120,6 @@ impl Kernel {
         }
         if let Some(unix_us) = watcher.alarm_time_us {
             self.cancel_timer(component, (unix_us, name));
-            self.pending_watches.remove_proof(component, name);
             self.remove_delayed_result(component, name);
         }
         for subscription in watcher.subscriptions {
@@ -140,9 +138,7 @@ impl Kernel {
         if let Some(attempt) = self.find_final_attempt(component, name) {
             return self.finish_retried_call(component, name, attempt);
         }
-        if let [Subscription { promise, index: 0 }] = subscriptions[..] {
-            self.confirm_retried_call(promise);
-        }
+        self.report_attempt(component, name, false);
         let summary = self.summarize_outcomes(&subscriptions);
         let chain = summary.longest_chain;
         match chain.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry)) {
@@ -173,11 +169,15 @@ impl Kernel {
         } else {
             let watcher = self.store.get(WatcherKey(component, name));
             let subscriptions = watcher.expect("delayed watcher has a row").subscriptions.clone();
-            let components = subscriptions.iter().flat_map(|subscription| {
-                let row = self.store.get_promise(subscription.promise);
-                [row.callee, row.origin.as_ref().and_then(|origin| origin.decider)]
-            });
-            Vec::from_iter(components.map(|callee| OutcomeClass::Error { callee }))
+            let mut classes = Vec::new();
+            for Subscription { promise, .. } in subscriptions {
+                let row = self.store.get_promise(promise);
+                let origin = row.find_origin(promise);
+                let callees =
+                    origin.iter().flat_map(Origin::iter_contributors).chain(row.callee.map(Some));
+                classes.extend(callees.map(|callee| OutcomeClass::Error { callee }));
+            }
+            classes
         };
         self.backoff.delayed_results.insert_watcher(component, name, classes);
     }
@@ -194,7 +194,7 @@ impl Kernel {
         let delayed_results = &self.backoff.delayed_results;
         let names = match successor {
             Successor::Timer => delayed_results.list_by_callees(component, &[]),
-            Successor::Proof { proofs, is_admin_request } if is_admin_request || is_multiplying => {
+            Successor::Proof { proofs, is_selective } if is_selective || is_multiplying => {
                 delayed_results.list_by_callees(component, proofs)
             }
             Successor::Proof { .. } => delayed_results.list_watchers(component),
@@ -219,7 +219,7 @@ impl Kernel {
         self.get_watcher_mut(component, name).alarm_time_us = Some(time_us);
     }
 
-    /// A timer is due, or the delay of a rejection or a proof has ended. `is_ordered` selects a timer's lane.
+    /// A timer is due, or the delay of a rejection has ended. `is_ordered` selects a timer's lane.
     pub(crate) fn handle_watcher_alarm(
         &mut self,
         component: HolderId,
@@ -259,32 +259,13 @@ impl Kernel {
             let lane = if is_background { Lane::Rejections } else { Lane::Notifications };
             return self.push_event(component, lane, Event::Notification { watcher, proofs });
         }
-        let has_final_messages = self.find_final_messages(component, &proofs).is_some();
-        // Nothing has to follow a proof that no component has sent, so it waits outside the inbox.
-        if !is_from_component
-            && let Some(delay) =
-                self.pending_watches.hold_proof(component, watcher, &proofs, has_final_messages)
-        {
-            return self.delay_notification(component, watcher, delay);
-        }
         // Retry loops that keep getting the same proof must not end each other's back-off.
         let is_repeated = longest_chain.is_some_and(|(retry, _)| retry.length > 1);
         if !is_repeated || self.backoff.record_proofs(component, &proofs) {
-            let successor = Successor::Proof { proofs: &proofs, is_admin_request: false };
+            let successor = Successor::Proof { proofs: &proofs, is_selective: false };
             self.release_delayed_results(component, successor);
         }
-        let sources = list_sources(&origins, &proofs);
-        let held_lane = compute_held_lane(&sources, &proofs);
-        let is_held = (is_from_component
-            && self.find_pending_watch_end(component, &proofs).is_some())
-            || has_final_messages
-            || self.has_preceding_results(component, &proofs)
-            || self.store.get_lane_length(component, held_lane) > 0;
-        let event = Event::Notification { watcher, proofs };
-        match is_held {
-            true => self.hold_notification(component, held_lane, event, sources),
-            false => self.push_event(component, Lane::Notifications, event),
-        }
+        self.queue_proof_notification(component, watcher, proofs, &origins);
     }
 
     fn summarize_outcomes(&mut self, subscriptions: &[Subscription]) -> OutcomeSummary {

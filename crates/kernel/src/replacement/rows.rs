@@ -44,6 +44,13 @@ impl Replacements {
         for promise in survey.orphaned_promises {
             replacements.send_item(promise.shard, create_settlement(promise));
         }
+        for (promise, report) in survey.lost_reports {
+            replacements.send_item(promise.shard, Item::Location(promise, report));
+        }
+        survey
+            .epochs
+            .keys()
+            .for_each(|survivor| replacements.send_item(*survivor, Item::ProbesLost));
         for (promise, subscriber) in survey.subscriptions {
             replacements
                 .outboxes

@@ -6,9 +6,14 @@ use bytes::Bytes;
 use vatwork_types::{ShardId, state::StateReader};
 
 use crate::{
-    audit::{Readers, read_row, visit_rows},
+    audit::{
+        Readers,
+        locations::{MisplacedResolver, visit_misplaced_resolvers},
+        read_row, visit_rows,
+    },
     channels::frame::{Item, decode_items},
     identity::{Identity, Message, ObjectId, PromiseId, Sender},
+    ordering::locations::LocationReport,
     quota::get_reported_bytes,
     references::{
         bodies::{BodyId, inline_body},
@@ -37,6 +42,8 @@ pub struct Survey {
     pub charge_balances: BTreeMap<Sender, i64>,
     /// Promises whose resolver was in a lost shard, or on its way to one.
     pub orphaned_promises: Vec<PromiseId>,
+    /// The locations of the resolvers in survivors whose last report was lost.
+    pub lost_reports: Vec<(PromiseId, LocationReport)>,
     /// The proxies that await an outcome from a lost shard.
     pub subscriptions: Vec<(PromiseId, ShardId)>,
     /// The rows whose search for a cycle may have been in a lost shard.
@@ -84,6 +91,11 @@ impl Survey {
                 }
             });
         }
+        visit_misplaced_resolvers(readers, |MisplacedResolver { resolver, actual, .. }| {
+            survey
+                .lost_reports
+                .push((resolver.promise, LocationReport::from_stored(resolver, actual)));
+        });
         survey
     }
 

@@ -25,8 +25,6 @@ impl WorkClass {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum TaskKind {
     Alarms,
-    /// Runs this shard's outcome barriers, and answers the queries of others.
-    Barriers,
     Credit,
     DeferredSegments,
     /// The owner's lanes of the task's class. The inbox wakes this task.
@@ -34,25 +32,21 @@ pub enum TaskKind {
     /// What remains of settled promises after their first turns.
     FanOut,
     FlowQueues,
+    /// The owner's flushes of watches and dependencies.
+    Flushes,
     /// The waiting frames of this shard.
     Frames(ShardId),
     Garbage,
     /// Due timers that may have to follow a settlement or a deferred segment.
     HeldTimers,
-    /// Ends the waits of proofs for joins that stay incomplete.
-    JoinTimeouts,
     Modules,
     /// Asks peers what they have sent, on behalf of due timers.
     Polls,
-    /// Asks peers whether they are still passing on outcomes.
-    PropagationQueries,
     /// Clients' requests that wait for the owner's turn.
     Requests,
     RestoreHookScan,
     SessionReview,
     Settlements,
-    /// Tells subscribers whether their promises are confirmed.
-    SubscriberScans,
     Sweep,
     TreeScan,
 }

@@ -232,7 +232,7 @@ pub struct Promise {
     pub retry: RetryChain,
     /// Who is charged for the outcome. `None` in a proxy, and for a session's unnamed promise.
     pub creator: Option<HolderId>,
-    /// Present while it is unsettled and waits for a promise, or another promise waits for it.
+    /// Present while it is unsettled and its location has been reported, or another promise waits for it.
     pub wait_state: Option<Box<WaitState>>,
     /// Present once an outcome has contained the promise, or a search for a cycle has visited it.
     pub cycle_state: Option<Box<CycleState>>,
@@ -262,7 +262,14 @@ pub enum Subscriber {
 
 impl Subscriber {
     pub fn is_follower(&self) -> bool {
-        matches!(self, Self::Follower(_) | Self::ComponentFollower(..))
+        self.get_resolver().is_some()
+    }
+
+    pub fn get_resolver(&self) -> Option<Resolver> {
+        match *self {
+            Self::Follower(resolver) | Self::ComponentFollower(resolver, _) => Some(resolver),
+            _ => None,
+        }
     }
 }
 
@@ -276,16 +283,8 @@ pub struct DependentGroup {
     pub promise: PromiseId,
     pub message_end: u64,
     pub subscriber_end: u64,
-    /// Whose termination proof waits for the group; see [`crate::promises::propagation`].
+    /// The component of this shard whose termination proof waits for the group.
     pub decider: HolderId,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Propagation {
-    /// The peer that sent the outcomes, and its ID for their decider.
-    pub source: Sender,
-    /// For each peer, the sequence number of the last segment that passes one of them on.
-    pub last_segments: BTreeMap<ShardId, u64>,
 }
 
 /// A watcher's or command's link to a promise. It owns the subscriber's reference count.
@@ -303,7 +302,7 @@ pub struct Watcher {
     /// Empty for a timer.
     pub subscriptions: Vec<Subscription>,
     pub unsettled_count: usize,
-    /// The service time of its [`Alarm`]: a timer's deadline, or the end of a rejection's or proof's delay.
+    /// The service time of its [`Alarm`]: a timer's deadline, or the end of a rejection's delay.
     pub alarm_time_us: Option<u64>,
     pub trace: TraceId,
 }
@@ -342,8 +341,8 @@ pub enum Lane {
     Timers,
     /// Like `Held`, with unknown deciders. Only the earliest builds of format version 3 add to it.
     HeldResults,
-    /// Notifications with a proof that [have to wait](crate::delivery::proof_order), by the hash of their
-    /// deciders and proofs.
+    /// Notifications with a proof that [have to wait](crate::ordering::proofs), by the hash of their
+    /// sources and proofs.
     Held(u64),
     /// Like `Timers`, but each passes the events that wait for another shard or for a join.
     UnorderedTimers,
@@ -363,9 +362,9 @@ impl Lane {
         matches!(self, Self::HeldResults | Self::Held(_))
     }
 
-    /// Whether its events count against their own component's credit.
+    /// Whether its events count against their own component's credit. A held lane can wait for a delivery.
     pub fn has_foreground_notifications(self) -> bool {
-        self.is_held() || self.has_timers() || self == Self::Notifications
+        self.has_timers() || self == Self::Notifications
     }
 }
 

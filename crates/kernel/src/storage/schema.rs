@@ -30,7 +30,6 @@ use crate::{
     channels::{flows::Destination, frame::Item},
     identity::{HolderId, Identity, Message, ObjectId, PromiseId, RetryChain, Sender},
     layouts::{description::ModuleLayouts, stamps::Stamps},
-    promises::confirmations::Confirmation,
     references::bodies::{BodyId, StoredBody},
 };
 
@@ -173,16 +172,14 @@ define_tables! {
     15 Lazy pipelined_messages: PipelinedKey(promise: PromiseId, index: u64) => Box<Message>;
     /// One past the index of each sender's last message to a promise. Absent for a short queue.
     100 Lazy pipelined_senders: PipelinedSendersKey(promise: PromiseId) => SenderEnds;
-    /// The unconfirmed promises, and the confirmed ones whose subscribers have yet to learn that.
-    105 Resident confirmations: ConfirmationKey(promise: PromiseId) => Confirmation;
-    /// For each unconfirmed attempt of a retried call, the promise that its author holds.
-    106 Resident unconfirmed_attempts: UnconfirmedAttemptKey(attempt: PromiseId) => PromiseId;
     /// The watchers that back off with a result or an error of a component. True if there is a result.
     107 Resident delayed_results: DelayedResultKey(component: HolderId, name: LocalName) => bool;
-    /// The deciders of recent results in a component's incomplete joins, which their proofs have to follow.
-    180 Resident joined_deciders: JoinedDeciderKey(component: HolderId, decider: ComponentId) => ();
-    /// The components whose proof needs a barrier: they have resolved a promise that others can follow, or sent to
-    /// another shard's.
+    /// The promises that a component follows or has sent a message to, which its exit flushes.
+    211 Lazy dependencies: DependencyKey(component: HolderId, promise: PromiseId)
+        => crate::ordering::exits::DependentEnds;
+    /// Present if the shard has run format version 3.
+    210 Resident ordering_switch: OrderingSwitchKey(unit: ()) => crate::ordering::OrderingSwitch;
+    /// The components whose proof is not private: they have used the resolver of a promise that is not.
     108 Lazy deciders: DeciderKey(component: HolderId) => ();
     /// Continuations: watches, joins and timers.
     16 Lazy watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;
@@ -210,15 +207,11 @@ define_tables! {
     ) => u64;
     /// The events in held lanes that contain a component's result.
     110 Resident held_results: HeldResultKey(component: HolderId, lane: Lane, index: u64)
-        => crate::delivery::held_results::HeldResult;
+        => crate::ordering::held_results::HeldResult;
     /// Both directions of the channel with each peer shard.
     20 Resident channels: ChannelKey(peer: ShardId) => Channel;
     /// The outbox: unacknowledged channel data, normally one row for each batch and peer.
     21 Lazy segments: SegmentKey(peer: ShardId, sequence: u64) => Segment;
-    /// The deciders in other shards whose outcomes this shard is passing on.
-    101 Resident propagations: PropagationKey(local_id: HolderId) => Propagation;
-    /// The deciders whose outcomes `peer` has acknowledged and is passing on. Never empty.
-    102 Resident peer_propagations: PeerPropagationKey(peer: ShardId) => Vec<HolderId>;
 
     22 Lazy sessions: SessionKey(session: HolderId) => Session;
     /// Finds the session that a token opened with a key in format version 1.
@@ -308,6 +301,8 @@ define_tables! {
     53 Lazy flow_items: FlowItemKey(
         sender: HolderId, peer: ShardId, destination: Destination, index: u64
     ) => Item;
+    /// The items that follow several flow queues. `id` names no promise, and only has to be unique.
+    222 Lazy trailers: TrailerKey(id: PromiseId) => crate::channels::trailers::Trailer;
     /// The service time until which a timer may wait for the latest backlog that a peer has reported.
     200 Lazy backlog_wait_end: BacklogWaitEndKey(unit: ()) => u64;
 

@@ -135,7 +135,7 @@ impl Kernel {
     }
 
     /// The lanes whose heads arrived before the first timer in `timer_lane`.
-    fn iter_lanes_before_timer(
+    pub(crate) fn iter_lanes_before_timer(
         &mut self,
         component: HolderId,
         timer_lane: Lane,
@@ -146,11 +146,6 @@ impl Kernel {
         (order.into_iter().flat_map(|order| &order.prerequisites))
             .take_while(move |(timer_index, ..)| Some(*timer_index) <= head_index)
             .map(|(_, lane, _)| *lane)
-    }
-
-    /// Finds a lane whose head arrived before the first due ordered timer of `component`.
-    pub(crate) fn find_lane_before_timer(&mut self, component: HolderId) -> Option<Lane> {
-        self.iter_lanes_before_timer(component, Lane::Timers).next()
     }
 
     /// Returns the lane that gets the turn of `lane`. An unordered timer gives its turn to an earlier event

@@ -27,7 +27,8 @@ const MIN_UNCACHED_ROW_COUNT: u64 = 1024;
 
 impl Kernel {
     /// The counts of the delivered event must outlast this call.
-    pub(crate) fn commit_transaction(&mut self, transaction: Transaction) {
+    pub(crate) fn commit_transaction(&mut self, mut transaction: Transaction) {
+        transaction.mark_private_calls();
         let Transaction { component, trace, retry, has_upgrade_rejection, mut changes, .. } =
             transaction;
         let component = HolderId::from_hosted(component);

@@ -9,6 +9,7 @@ mod commit;
 mod envelope;
 mod messaging;
 mod preservation;
+mod privacy;
 mod quota;
 mod spill;
 mod state;

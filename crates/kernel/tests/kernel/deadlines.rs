@@ -24,7 +24,7 @@ use crate::{
 type Label = u64;
 
 const TIMER: Label = u64::MAX;
-const METHODS: [&str; 18] = [
+const METHODS: [&str; 21] = [
     "record",
     "set_timer",
     "send",
@@ -43,6 +43,9 @@ const METHODS: [&str; 18] = [
     "send_proof",
     "record_proof",
     "set_unordered_timer",
+    "call_and_watch",
+    "pass_on",
+    "extend_chain",
 ];
 
 fn record_label(guest: &mut Guest, label: Label) -> GuestResult<()> {
@@ -150,6 +153,33 @@ fn run_method(
             let send = Syscall::Send { target, method, arguments: Value::null(), reply };
             return Ok(to_value([Slot(guest.obtain_name(send)?)]));
         }
+        "call_and_watch" => {
+            let (Slot(target), label): (Slot, Label) = from_value(&arguments);
+            let (method, arguments, reply) = ("hold".into(), Value::null(), ReplyMode::Promise);
+            let promise = guest.obtain_name(Syscall::Send { target, method, arguments, reply })?;
+            watch_promise(guest, promise, "record", to_record(label))?;
+        }
+        "pass_on" => {
+            let (target, reply) =
+                (arguments.slots[0], ReplyMode::Forward { resolver: state.slots[0] });
+            guest.run_syscall(Syscall::Send {
+                target,
+                method: "hold".into(),
+                arguments: Value::null(),
+                reply,
+            })?;
+        }
+        // The call follows the same call to `target`, whose argument is this component.
+        "extend_chain" => {
+            let (target, method, reply) = (arguments.slots[0], method.into(), ReplyMode::Promise);
+            let arguments = to_value(Slot(guest.root));
+            let promise = guest.obtain_name(Syscall::Send { target, method, arguments, reply })?;
+            let resolver = guest.obtain_name(Syscall::TakeResolver)?;
+            guest.run_syscall(Syscall::Resolve {
+                resolver,
+                resolution: Resolution::Follow { promise },
+            })?;
+        }
         "monitor" => {
             let promise = guest.obtain_name(Syscall::Monitor { object: arguments.slots[0] })?;
             return Ok(to_value([Slot(promise)]));
@@ -246,6 +276,12 @@ impl Scenario {
 
     fn create_promise(&mut self, decider: Slot) -> Slot {
         self.client.call_method::<[Slot; 1]>(decider, "create", ())[0]
+    }
+
+    /// Makes `decider` use the resolver of a promise that is not private, so that its proof is not either.
+    fn share_result(&mut self, decider: Spawned) {
+        self.create_promise(decider.root);
+        self.call(decider.root, "resolve", ());
     }
 
     fn set_timer(&mut self, delay: Duration) {

@@ -147,9 +147,19 @@ impl Simulation {
         live_indexes
             .iter()
             .for_each(|index| self.client.call_method(self.components[*index].admin, RESUME, ()));
-        // An incomplete join holds a proof for up to 10 s.
         self.client.run_until_idle_for(Duration::from_secs(10));
         self.client.audit_state();
+        // A random join can stay incomplete for ever, and then holds a proof and what follows it.
+        let (mut held_counts, mut shard_held_counts) = (BTreeMap::new(), BTreeMap::new());
+        for index in &live_indexes {
+            let details = self.client.inspect_owner(self.components[*index].root);
+            if let Some(wait) = details.wait {
+                assert!(wait.starts_with("the incomplete join"), "wait={wait}");
+                held_counts.insert(*index, details.summary.queued_event_count);
+                *shard_held_counts.entry(details.summary.component.shard.0).or_default() +=
+                    details.summary.queued_event_count;
+            }
+        }
         for shard in 1..=SHARD_COUNT {
             let statistics = self.client.get_statistics(shard);
             assert_eq!(
@@ -158,7 +168,7 @@ impl Simulation {
                     statistics.outbox_row_count,
                     statistics.pending_sweep_count
                 ),
-                (0, 0, 0)
+                (shard_held_counts.get(&shard).copied().unwrap_or(0), 0, 0)
             );
         }
         let get_report = |index: usize| {
@@ -167,7 +177,9 @@ impl Simulation {
         let reports: BTreeMap<usize, Root> = live_indexes.into_iter().map(get_report).collect();
         for (sender, sender_report) in &reports {
             for (receiver, receiver_report) in &reports {
-                assert_eq!(sender_report.sent[*receiver], receiver_report.received[*sender]);
+                let missing_count =
+                    sender_report.sent[*receiver].strict_sub(receiver_report.received[*sender]);
+                assert!(missing_count <= held_counts.get(receiver).copied().unwrap_or(0));
             }
         }
     }

@@ -20,12 +20,8 @@ use vatwork_kernel::KernelConfig;
 use crate::{pending_commands::PendingCommands, random_faults::list_seeds, support::*};
 
 /// The rules that the kernel does not keep yet.
-const EXPECTED_FAILURES: &[Rule] = &[
-    Rule::ProofFollowsResults,
-    Rule::TimerFollowsMessages,
-    Rule::TimerFollowsResults,
-    Rule::Locality,
-];
+const EXPECTED_FAILURES: &[Rule] =
+    &[Rule::TimerFollowsMessages, Rule::TimerFollowsResults, Rule::Locality];
 
 const COMPONENT_COUNT: usize = 10;
 /// The components below this index never exit.

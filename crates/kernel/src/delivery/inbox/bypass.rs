@@ -80,7 +80,7 @@ impl Kernel {
                 // If it yielded without a free slot, it would block the lane that has to use this one.
                 && !self.executions.has_reserved_slot(component)
                 && self.store.get(LaneKey(component, lane)).is_none()
-                && !self.proof_order.held_results.has_results(component))
+                && !self.has_held_results(component))
     }
 
     /// Takes the head of `lane` if it is in the bypass.

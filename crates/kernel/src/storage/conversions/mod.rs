@@ -1,7 +1,7 @@
 //! How the rows of earlier versions become those of [`super::schema`]. See `docs/formats.md`.
 
 mod dead_letters;
-mod deciders;
+mod ordering;
 mod promises;
 mod settlements;
 mod timers;
@@ -16,8 +16,8 @@ use super::{
     Key,
     rows::{DependentGroup, Promise},
     schema::{
-        AlarmKey, ComponentKey, DeadLetterKey, EventKey, HeaderKey, HistoryKey, LaneKey,
-        PromiseKey, SettlementKey,
+        AlarmKey, DeadLetterKey, EventKey, HeaderKey, HistoryKey, LaneKey, PromiseKey,
+        SettlementKey,
     },
 };
 use crate::identity::PromiseId;
@@ -44,7 +44,12 @@ const CONVERSIONS: &[Conversion] = &[
     ),
     Conversion::from_rows(FormatVersion::V3, DeadLetterKey::TAG, dead_letters::copy_context),
     Conversion::from_rows(FormatVersion::V3, EventKey::TAG, dead_letters::mark_redelivered_watcher),
-    Conversion::from_rows(FormatVersion::V3, ComponentKey::TAG, deciders::require_termination_poll),
     Conversion::from_rows(FormatVersion::V3, AlarmKey::TAG, timers::move_timer),
     Conversion::from_rows(FormatVersion::V3, LaneKey::TAG, timers::add_timer_prerequisite),
+    Conversion::from_rows(FormatVersion::V4, HeaderKey::TAG, ordering::begin_switch),
+    Conversion::from_rows(FormatVersion::V4, ordering::DROPPED_TABLES[0], ordering::delete_row),
+    Conversion::from_rows(FormatVersion::V4, ordering::DROPPED_TABLES[1], ordering::delete_row),
+    Conversion::from_rows(FormatVersion::V4, ordering::DROPPED_TABLES[2], ordering::delete_row),
+    Conversion::from_rows(FormatVersion::V4, ordering::DROPPED_TABLES[3], ordering::delete_row),
+    Conversion::from_rows(FormatVersion::V4, ordering::DROPPED_TABLES[4], ordering::delete_row),
 ];

@@ -1,8 +1,9 @@
 //! Proofs, timers and messages follow what preceded them, however its work is divided or routed.
 
-mod barriers;
+mod chains;
 mod held_results;
 mod incomplete_joins;
+mod isolation;
 mod long_outages;
 
 use super::*;
@@ -35,6 +36,22 @@ impl Scenario {
         match self.client.run_command(Command::Watch { promise }) {
             Response::Settled(Ok(proof)) => Slot(proof.slots[0]),
             response => panic!("expected a proof, but got response={response:?}"),
+        }
+    }
+
+    /// Returns the session's name for the result of a call that is not answered yet.
+    fn start_named_call(&mut self, callee: Slot, method: &str, arguments: Value) -> Slot {
+        let (target, method) = (callee.0, method.into());
+        let request_id = self.client.submit_command(Command::Call {
+            target,
+            method,
+            arguments,
+            names_promise: true,
+        });
+        self.client.run_for(Duration::from_millis(100));
+        match self.client.responses[&request_id][..] {
+            [Response::Accepted { promise: Some(promise), .. }] => Slot(promise),
+            ref responses => panic!("expected a promise, but got responses={responses:?}"),
         }
     }
 
@@ -594,6 +611,7 @@ fn call_that_waits_for_a_delayed_watch_is_rejected_once_its_target_terminates() 
     let mut scenario = Scenario::with_shards(3);
     let [decider, terminated, escrow] = [2, 1, 3].map(|shard| scenario.spawn_peer(shard));
     let promise = scenario.create_promise(decider.root);
+    scenario.share_result(terminated);
     scenario.call(terminated.admin, TERMINATE, TerminateArguments { reason: "test".into() });
     let proof = scenario.wait_for_proof(terminated);
     scenario.client.broken_links.insert((3, 2));

@@ -85,10 +85,10 @@ impl Scenario {
     }
 }
 
-/// The contract is the first, a middle or the last one of up to 16 followers.
+/// The contract is the first, a middle or the last follower. An origin without a proof lists up to 16.
 #[test]
 fn relayed_proof_follows_a_result_with_a_proof_that_its_component_has_relayed() {
-    for (preceding_count, succeeding_count) in [(0, 0), (0, 15), (2, 2), (15, 0)] {
+    for (preceding_count, succeeding_count) in [(0, 0), (0, 15), (2, 2), (15, 0), (20, 20)] {
         for flags in 0..4 {
             let mut scenario = Scenario::with_shards(5);
             let [seller, registry, contract, notifier, escrow] =
@@ -189,6 +189,7 @@ fn held_result_holds_the_messages_of_its_decider_but_not_of_other_senders() {
         let [unreachable, contract, notifier, bystander, escrow] =
             [2, 3, 3, 3, 4].map(|shard| scenario.spawn_peer(shard));
         scenario.escrow = escrow;
+        scenario.share_result(contract);
         scenario.terminate_component(contract);
         let proof = scenario.report_proof(3, notifier, contract, Route::Direct);
         let unsettled_promise = scenario.create_promise(unreachable.root);

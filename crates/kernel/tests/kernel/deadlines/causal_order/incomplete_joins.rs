@@ -1,4 +1,4 @@
-//! A proof follows a join that has its component's result, unless the other member takes over 10 s.
+//! A proof follows a join that has its component's result, however long the other member takes.
 
 use super::*;
 
@@ -70,7 +70,7 @@ fn proof_follows_an_incomplete_join_whose_result_arrives_after_it() {
 }
 
 #[test]
-fn incomplete_join_holds_only_its_deciders_proof_and_only_until_the_timeout() {
+fn incomplete_join_holds_only_its_deciders_proof_until_it_is_complete() {
     let (mut scenario, [contract, bank]) = create_join(3);
     let other = scenario.spawn_peer(3);
     watch_monitor(&mut scenario, contract, PROOF);
@@ -78,9 +78,11 @@ fn incomplete_join_holds_only_its_deciders_proof_and_only_until_the_timeout() {
     scenario.resolve_and_terminate(contract);
     scenario.client.run_for(Duration::from_secs(1));
     scenario.call(other.admin, TERMINATE, TerminateArguments { reason: "test".into() });
-    scenario.client.run_for(Duration::from_secs(11));
+    scenario.client.run_for(Duration::from_secs(60));
+    let wait = scenario.client.inspect_owner(scenario.escrow.root).wait.unwrap();
+    assert!(wait.starts_with("the incomplete join with handler=record"), "wait={wait}");
     scenario.call(bank.root, "resolve", ());
-    assert_eq!(scenario.read_labels(), [OTHER_PROOF, PROOF, RESULT]);
+    assert_eq!(scenario.read_labels(), [OTHER_PROOF, RESULT, PROOF]);
     scenario.client.audit_state();
 }
 
@@ -104,4 +106,39 @@ fn relayed_result_in_a_join_holds_its_callees_proof_and_no_other() {
     scenario.client.run_for(Duration::from_secs(3));
     scenario.call(bank.root, "resolve", ());
     assert_eq!(scenario.read_labels(), [OTHER_PROOF, RESULT, PROOF]);
+}
+
+/// The notifier reports the contract's proof in a result or in a message, and then sends another message.
+#[test]
+fn notification_behind_a_join_holds_no_message_or_timer_but_a_message_does() {
+    const MESSAGE: Label = 4;
+    for [is_message, has_failover] in (0..4).map(|flags| [1, 2].map(|flag| flags & flag != 0)) {
+        let (mut scenario, [contract, bank]) = create_join(3);
+        let (escrow, notifier) = (scenario.escrow.root, scenario.spawn_peer(3).root);
+        let report = scenario.create_promise(notifier);
+        scenario.call(escrow, "watch_each", vec![(report, PROOF)]);
+        scenario.resolve_and_terminate(contract);
+        let proof = scenario.wait_for_proof(contract);
+        match is_message {
+            true => scenario.call(notifier, "send_proof", (escrow, PROOF, proof)),
+            false => scenario.call(notifier, "resolve", proof),
+        }
+        scenario.client.run_for(Duration::from_secs(1));
+        scenario.call(notifier, "send", (escrow, MESSAGE..MESSAGE + 1));
+        scenario.set_timer(Duration::from_millis(100));
+        if has_failover {
+            scenario.client.restart_leader(2);
+        }
+        scenario.client.run_for(Duration::from_secs(30));
+        scenario.call(bank.root, "resolve", ());
+        let expected_labels = match is_message {
+            true => [RESULT, PROOF, MESSAGE, TIMER],
+            false => [MESSAGE, TIMER, RESULT, PROOF],
+        };
+        assert_eq!(
+            scenario.read_labels(),
+            expected_labels,
+            "is_message={is_message} has_failover={has_failover}"
+        );
+    }
 }

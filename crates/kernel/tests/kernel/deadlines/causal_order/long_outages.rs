@@ -5,24 +5,6 @@ use super::*;
 /// Several times the timeout of a poll.
 const OUTAGE: Duration = Duration::from_secs(20);
 
-impl Scenario {
-    /// Returns the session's name for the result of a call that `callee` answers later.
-    fn start_named_call(&mut self, callee: Slot) -> Slot {
-        let (target, method, arguments) = (callee.0, "hold".into(), Value::null());
-        let request_id = self.client.submit_command(Command::Call {
-            target,
-            method,
-            arguments,
-            names_promise: true,
-        });
-        self.client.run_until_idle();
-        match self.client.responses[&request_id][..] {
-            [Response::Accepted { promise: Some(promise), .. }] => Slot(promise),
-            ref responses => panic!("expected a promise, but got responses={responses:?}"),
-        }
-    }
-}
-
 #[test]
 fn proof_follows_a_result_through_a_follower_that_a_long_outage_isolates() {
     for (is_client_call, restarted_shard) in
@@ -32,7 +14,7 @@ fn proof_follows_a_result_through_a_follower_that_a_long_outage_isolates() {
         let [hub, decider, relay, escrow] = [2, 3, 4, 5].map(|shard| scenario.spawn_peer(shard));
         scenario.escrow = escrow;
         let followed_promise = match is_client_call {
-            true => scenario.start_named_call(decider.root),
+            true => scenario.start_named_call(decider.root, "hold", Value::null()),
             false => scenario.call_with_retry(hub.root, decider.root),
         };
         let promise = scenario.call_with_retry(escrow.root, relay.root);

@@ -1,5 +1,5 @@
 # test: pass
-"""A join holds a contract's proof for at most 10 s after the last result that the contract gave before it exited.
+"""A join that has a contract's result holds the contract's proof until it is complete, after about 35 s.
 
 The join also has 7 prices that a bank decides at intervals of 5 s, after the contract has exited. The escrow requested
 them through the contract, or in the control from the bank.
@@ -8,8 +8,6 @@ them through the contract, or in the control from the bank.
 import time
 
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
-
-MAX_DELAY_S = 20
 
 
 def reproduce() -> tuple[bool, str]:
@@ -21,7 +19,7 @@ def reproduce() -> tuple[bool, str]:
     start_s = time.monotonic()
     assert wait_until(lambda: "proof" in cluster.call_method("escrow", "get_events"), 90, 0.5)
     waited_s, events = time.monotonic() - start_s, cluster.call_method("escrow", "get_events")
-    return waited_s > MAX_DELAY_S, f"{waited_s=:.1f} {events=}"
+    return events != ["result", "proof"], f"{waited_s=:.1f} {events=}"
 
 
 run_reproduction(reproduce)

@@ -1,7 +1,7 @@
-//! Indexes the results in [held lanes](Lane::Held) by the components that may have decided them.
+//! Indexes the results in [held lanes](Lane::Held) by the components that have decided or relayed them.
 //!
-//! Notifications share a held lane only if they have the same deciders and the same proofs. They then wait for
-//! the same events, so the head of a lane never holds a notification that could run.
+//! Notifications share a held lane only if they have the same sources and the same proofs. They then wait for the
+//! same events, so the head of a lane never holds a notification that could run.
 
 use std::{
     collections::BTreeSet,
@@ -14,7 +14,7 @@ use vatwork_types::ComponentId;
 use crate::{
     Kernel,
     identity::HolderId,
-    promises::origins::{Followers, Origin},
+    promises::origins::Origin,
     storage::{
         encode,
         rows::{Event, Lane},
@@ -26,16 +26,14 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Source {
     /// This component's proof and its later messages.
-    Decider(ComponentId),
+    Contributor(ComponentId),
     /// This component's proof. The notification contains that too, so it follows the component's messages.
-    TerminatedDecider(ComponentId),
-    /// Every later proof, and every later message of a component.
+    TerminatedContributor(ComponentId),
+    /// Only format version 3 wrote these three. It added the first to every relayed result.
     AnyComponent,
-    /// Like `Decider`, for a component that has relayed the result. It accompanies `AnyComponent`.
     Follower(ComponentId),
-    /// Like `TerminatedDecider`, for a component that has relayed the result. It accompanies `AnyComponent`.
     TerminatedFollower(ComponentId),
-    /// The other sources may omit a follower. It accompanies `AnyComponent`.
+    /// Every proof, because an origin omits a follower.
     UnknownFollower,
 }
 
@@ -43,8 +41,19 @@ pub enum Source {
 pub struct HeldResult {
     /// The order of arrival in the shard.
     pub number: u64,
-    /// Sorted, and not empty.
-    pub sources: Vec<Source>,
+    /// Not empty.
+    sources: Vec<Source>,
+}
+
+impl HeldResult {
+    pub fn iter_sources(&self) -> impl Iterator<Item = Source> {
+        self.sources.iter().filter_map(|source| match *source {
+            Source::AnyComponent => None,
+            Source::Follower(component) => Some(Source::Contributor(component)),
+            Source::TerminatedFollower(component) => Some(Source::TerminatedContributor(component)),
+            source => Some(source),
+        })
+    }
 }
 
 #[derive(Default)]
@@ -62,19 +71,6 @@ impl HeldResults {
         self.next_number
     }
 
-    pub fn has_results(&self, component: HolderId) -> bool {
-        // `Source::UnknownFollower` is the last variant.
-        let last = self
-            .entries
-            .range(..=(component, Source::UnknownFollower, u64::MAX, Lane::Admin))
-            .next_back();
-        last.is_some_and(|entry| entry.0 == component)
-    }
-
-    pub fn has_unknown_followers(&self, component: HolderId) -> bool {
-        self.iter_results(component, Source::UnknownFollower, u64::MAX).next().is_some()
-    }
-
     /// The numbers and lanes of the results from `source` before `number_end`, oldest first.
     pub fn iter_results(
         &self,
@@ -88,43 +84,29 @@ impl HeldResults {
 
     fn insert_result(&mut self, component: HolderId, lane: Lane, result: &HeldResult) {
         self.entries
-            .extend(result.sources.iter().map(|source| (component, *source, result.number, lane)));
+            .extend(result.iter_sources().map(|source| (component, source, result.number, lane)));
         self.next_number = self.next_number.max(result.number + 1);
     }
 }
 
 /// The sources of a notification that has `proofs`, and results from `origins`.
 pub fn list_sources(origins: &[Origin], proofs: &[ComponentId]) -> Vec<Source> {
-    let deciders = origins.iter().filter_map(|origin| origin.decider);
-    let mut sources =
-        BTreeSet::from_iter(deciders.map(|decider| match proofs.binary_search(&decider) {
-            Ok(_) => Source::TerminatedDecider(decider),
-            Err(_) => Source::Decider(decider),
-        }));
-    for Origin { followers, .. } in origins {
-        sources.extend((*followers != Followers::None).then_some(Source::AnyComponent));
-        sources.extend((*followers == Followers::Unknown).then_some(Source::UnknownFollower));
-        sources.extend(followers.as_slice().iter().map(|follower| {
-            match proofs.binary_search(follower) {
-                Ok(_) => Source::TerminatedFollower(*follower),
-                Err(_) => Source::Follower(*follower),
-            }
-        }));
-    }
-    Vec::from_iter(sources)
+    let contributors = origins.iter().flat_map(Origin::iter_contributors);
+    let sources = contributors.map(|contributor| match contributor {
+        Some(component) if proofs.binary_search(&component).is_ok() => {
+            Source::TerminatedContributor(component)
+        }
+        Some(component) => Source::Contributor(component),
+        None => Source::UnknownFollower,
+    });
+    Vec::from_iter(BTreeSet::from_iter(sources))
 }
 
 /// The sources of the results that precede an event with `proofs`.
 pub fn iter_preceding_sources(proofs: &[ComponentId]) -> impl Iterator<Item = Source> {
-    iter_decider_sources(proofs).chain([Source::AnyComponent])
-}
-
-pub fn iter_decider_sources(proofs: &[ComponentId]) -> impl Iterator<Item = Source> {
-    proofs.iter().flat_map(|proof| [Source::Decider(*proof), Source::TerminatedDecider(*proof)])
-}
-
-pub fn iter_follower_sources(proofs: &[ComponentId]) -> impl Iterator<Item = Source> {
-    proofs.iter().flat_map(|proof| [Source::Follower(*proof), Source::TerminatedFollower(*proof)])
+    let list_sources =
+        |proof: &ComponentId| [Source::Contributor(*proof), Source::TerminatedContributor(*proof)];
+    proofs.iter().flat_map(list_sources).chain(proofs.first().map(|_| Source::UnknownFollower))
 }
 
 pub fn compute_held_lane(sources: &[Source], proofs: &[ComponentId]) -> Lane {
@@ -132,8 +114,15 @@ pub fn compute_held_lane(sources: &[Source], proofs: &[ComponentId]) -> Lane {
 }
 
 impl Kernel {
+    pub(crate) fn has_held_results(&self, component: HolderId) -> bool {
+        // `Source::UnknownFollower` is the last variant.
+        let end = (component, Source::UnknownFollower, u64::MAX, Lane::Admin);
+        let last = self.ordering.held_results.entries.range(..=end).next_back();
+        last.is_some_and(|entry| entry.0 == component)
+    }
+
     /// `lanes` are all non-empty ones.
-    pub(super) fn load_held_results(&mut self, lanes: &[LaneKey]) {
+    pub(crate) fn load_held_results(&mut self, lanes: &[LaneKey]) {
         let mut keys = self.store.load_table::<HeldResultKey>();
         for key @ &LaneKey(component, lane) in lanes.iter().filter(|key| key.1 == Lane::HeldResults)
         {
@@ -143,7 +132,7 @@ impl Kernel {
                 Some(HeldResult { number: 0, sources: list_sources(&[Origin::UNKNOWN], &[]) });
             keys.push(key);
         }
-        let results = &mut self.proof_order.held_results;
+        let results = &mut self.ordering.held_results;
         for key @ HeldResultKey(component, lane, _) in keys {
             results.insert_result(
                 component,
@@ -155,7 +144,7 @@ impl Kernel {
     }
 
     /// Appends the notification `event`, which has results from `sources`, to the held `lane`.
-    pub(crate) fn hold_notification(
+    pub(super) fn hold_notification(
         &mut self,
         component: HolderId,
         lane: Lane,
@@ -165,8 +154,8 @@ impl Kernel {
         if !sources.is_empty() {
             let index =
                 self.store.get(LaneKey(component, lane)).map_or(0, |bounds| bounds.events.end);
-            let result = HeldResult { number: self.proof_order.held_results.next_number, sources };
-            self.proof_order.held_results.insert_result(component, lane, &result);
+            let result = HeldResult { number: self.ordering.held_results.next_number, sources };
+            self.ordering.held_results.insert_result(component, lane, &result);
             self.store.insert(HeldResultKey(component, lane, index), result);
         }
         self.push_event(component, lane, event);
@@ -174,11 +163,14 @@ impl Kernel {
 
     /// The event at `index` has left the held `lane`.
     pub(super) fn remove_held_result(&mut self, component: HolderId, lane: Lane, index: u64) {
-        if let Some(HeldResult { number, sources }) =
-            self.store.remove(HeldResultKey(component, lane, index))
-        {
-            for source in sources {
-                self.proof_order.held_results.entries.remove(&(component, source, number, lane));
+        if let Some(result) = self.store.remove(HeldResultKey(component, lane, index)) {
+            for source in result.iter_sources() {
+                self.ordering.held_results.entries.remove(&(
+                    component,
+                    source,
+                    result.number,
+                    lane,
+                ));
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use super::*;
 
-/// More than the rounds of a timer's poll, and than the hops of a confirmation.
+/// More than an origin lists.
 const FOLLOWER_COUNT: usize = 20;
 
 impl Scenario {
@@ -76,9 +76,9 @@ fn proof_follows_a_message_to_a_promise_whose_outcome_passes_followers_and_fan_o
     }
 }
 
-/// A failed link to another subscriber holds the proof while the relay begins to follow.
+/// The link to another subscriber has failed. The relay begins to follow only after the proof.
 #[test]
-fn proof_follows_a_result_that_a_relay_follows_while_the_proof_waits_for_another_waiter() {
+fn proof_does_not_wait_for_another_subscriber_of_its_components_result() {
     let (mut scenario, mut random) = (Scenario::with_shards(6), ChaCha8Rng::seed_from_u64(0));
     let [contract, relay, escrow, hub, reader] =
         [2, 3, 4, 5, 6].map(|shard| scenario.spawn_peer(shard));
@@ -92,11 +92,10 @@ fn proof_follows_a_result_that_a_relay_follows_while_the_proof_waits_for_another
     scenario.client.broken_links.insert((6, 5));
     scenario.resolve_and_terminate(contract);
     scenario.client.run_for(Duration::from_secs(1));
-    scenario.client.broken_links = [(3, 4)].into();
-    scenario.call(relay.root, "follow", result);
-    scenario.client.run_for(LONG_OUTAGE);
+    assert_eq!(read_log(&mut scenario.client, escrow.root), [PROOF.to_string()]);
     scenario.client.broken_links.clear();
-    assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
+    scenario.call(relay.root, "follow", result);
+    assert_eq!(scenario.read_labels(), [PROOF, RESULT]);
 }
 
 #[test]
@@ -120,7 +119,7 @@ fn proof_does_not_wait_for_a_chain_of_promises_that_grows_after_the_termination(
     assert_eq!(scenario.client.get_statistics(1).notification_count, 1);
 }
 
-/// A failed link stops an unrelated rejection in a chain of promises, which `append_link` extends during the barrier.
+/// A failed link stops an unrelated rejection in a chain of promises, which `append_link` extends after the termination.
 fn assert_proof_precedes_chain_end(append_link: fn(&mut Scenario, Slot, Slot) -> Slot) {
     let mut scenario = Scenario::with_shards(4);
     let [head, contract, observer] = [2, 4, 4].map(|shard| scenario.spawn_peer(shard));
@@ -142,19 +141,15 @@ fn assert_proof_precedes_chain_end(append_link: fn(&mut Scenario, Slot, Slot) ->
         promise = append_link(&mut scenario, *worker, promise);
     }
     scenario.call(observer.root, "watch_each", vec![(promise, RESULT)]);
-    let notification_count = scenario.client.get_statistics(1).notification_count;
-    scenario.client.broken_links.clear();
-    scenario
-        .client
-        .run_until(|cluster| cluster.get_statistics(1).notification_count > notification_count);
-    scenario.client.run_for(ROUND_TIME * 20);
+    assert_eq!(read_log(&mut scenario.client, scenario.escrow.root), [PROOF.to_string()]);
     assert_eq!(scenario.client.get_statistics(4).notification_count, 0);
+    scenario.client.broken_links.clear();
     assert_eq!(scenario.read_labels(), [PROOF]);
     assert_eq!(scenario.client.get_statistics(4).notification_count, 1);
 }
 
 #[test]
-fn proof_does_not_wait_for_followers_that_begin_during_its_barrier() {
+fn proof_does_not_wait_for_followers_that_begin_after_the_termination() {
     assert_proof_precedes_chain_end(|scenario, worker, promise| {
         let next_promise = scenario.create_promise(worker);
         scenario.call(worker, "follow", promise);
@@ -163,7 +158,7 @@ fn proof_does_not_wait_for_followers_that_begin_during_its_barrier() {
 }
 
 #[test]
-fn proof_does_not_wait_for_calls_that_are_pipelined_during_its_barrier() {
+fn proof_does_not_wait_for_calls_that_are_pipelined_after_the_termination() {
     assert_proof_precedes_chain_end(Scenario::call_with_retry);
 }
 
@@ -193,4 +188,17 @@ fn proof_arrives_although_each_round_trip_outlasts_the_timeouts_of_polls_and_bar
     });
     scenario.client.broken_links.clear();
     assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
+}
+
+/// The chain gains a link in each round, and a probe takes at least a round for each link.
+#[test]
+fn proof_does_not_wait_for_a_watched_chain_that_grows_ahead_of_its_probe() {
+    let mut scenario = Scenario::with_shards(4);
+    let [first, second, contract] = [2, 3, 4].map(|shard| scenario.spawn_peer(shard));
+    scenario.share_result(contract);
+    let promise = scenario.start_named_call(first.root, "extend_chain", to_value(second.root));
+    scenario.watch_result_and_proof(promise, contract);
+    scenario.call(contract.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+    scenario.client.run_for(Duration::from_secs(1));
+    assert_eq!(read_log(&mut scenario.client, scenario.escrow.root), [PROOF.to_string()]);
 }

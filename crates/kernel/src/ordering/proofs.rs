@@ -1,0 +1,464 @@
+//! Keeps a queued event that contains a termination proof behind the messages and results that it must follow.
+//!
+//! Such an event waits, in this order, for:
+//!
+//! 1. the queued messages of the terminated component, which can make further watches;
+//! 2. a [flush](super::flushes) of watches, which sends nothing if the proof is [private](super::exits);
+//! 3. the incomplete joins that have a result of that component by then;
+//! 4. the notifications without a proof that are queued by then, and the [held results](super::held_results) of
+//!    that component.
+//!
+//! It stays in its lane meanwhile, so whatever must follow it waits too. [`Lane::Notifications`] waits only for
+//! messages, because the awaited results join it. A notification that has to wait for more joins a held lane.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use rustc_hash::FxHashMap;
+use vatwork_abi::LocalName;
+use vatwork_types::{ComponentId, MonotonicTime};
+
+use super::{
+    flushes::{FlushKind, FlushTicket},
+    held_results::{Source, compute_held_lane, iter_preceding_sources, list_sources},
+};
+use crate::{
+    Kernel,
+    identity::{HolderId, Identity, Sender, iter_outcome_slots},
+    promises::{origins::Origin, watchers::Successor},
+    storage::{
+        rows::{Event, Lane},
+        schema::{EventKey, HeldResultKey, LaneKey, WatcherKey},
+    },
+    transaction::get_schema_name,
+};
+
+/// The head of a lane requests a flush for up to this many of its events that have none, which then share it.
+const MAX_SHARING_EVENT_COUNT: usize = 256;
+/// An upgrade whose arguments contain a proof waits this long for what precedes it, and is then refused.
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(3);
+const ADMIN_REVIEW_DELAY: Duration = Duration::from_millis(5);
+
+/// The lane and the index of an event.
+type EventPosition = (Lane, u64);
+/// Each waiting lane, with a lane that it does not wait for.
+type IgnoredEdges = BTreeSet<(Lane, Lane)>;
+
+#[derive(Default)]
+pub struct ProofOrder {
+    /// The flush of each event that is past step 1. `None` once it is past step 3.
+    flushes: FxHashMap<(HolderId, EventPosition), Option<FlushTicket>>,
+    /// For each non-empty [`Lane::Notifications`], the events that follow it up to the given index.
+    notification_ends: FxHashMap<HolderId, BTreeMap<EventPosition, u64>>,
+    /// An event follows the held results before this number, or else the inherited ones.
+    held_result_ends: FxHashMap<(HolderId, EventPosition), u64>,
+    /// For each component whose first admin request waits.
+    admin_deadlines: FxHashMap<HolderId, MonotonicTime>,
+}
+
+/// What no delivery of the waiting component can end.
+pub enum Wait {
+    Flush(FlushTicket),
+    Join(LocalName),
+}
+
+/// Why one lane waits for another. If lanes wait for each other in a cycle, the one with the least dependency runs.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Dependency {
+    /// For the held result with this number, which has arrived before the waiter.
+    EarlierResult(Reverse<u64>),
+    /// For the held result with this number, from a component whose proof the waiter contains.
+    FinalResult(Reverse<u64>),
+    Notifications,
+    FinalMessages,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Edge {
+    dependency: Dependency,
+    waiter: Lane,
+    preceding_lane: Lane,
+    has_proofs: bool,
+}
+
+/// The proofs in an event.
+struct Proofs {
+    components: Vec<ComponentId>,
+    /// Of a notification.
+    watcher: Option<LocalName>,
+    /// An argument of a message is a proof that is not private.
+    has_shared_argument: bool,
+}
+
+fn is_shared_proof(slot: &Identity) -> bool {
+    matches!(slot, Identity::Proof(_))
+}
+
+impl Proofs {
+    fn from_event(event: &Event) -> Self {
+        let (watcher, has_shared_argument) = match event {
+            Event::Message(message) => (None, message.arguments.slots.iter().any(is_shared_proof)),
+            Event::Notification { watcher, .. } => (Some(*watcher), false),
+            Event::Migration(_) => (None, false),
+        };
+        Self { components: event.list_proofs(), watcher, has_shared_argument }
+    }
+}
+
+/// The sender of `lane`, if it can be the decider of a result.
+fn find_sending_component(lane: Lane) -> Option<ComponentId> {
+    match lane {
+        Lane::Messages(sender) if !sender.holder.is_session => Some(sender.to_component()),
+        _ => None,
+    }
+}
+
+impl Kernel {
+    /// Queues the notification of `watcher`, whose outcomes contain `proofs`, and results from `origins`.
+    pub(crate) fn queue_proof_notification(
+        &mut self,
+        component: HolderId,
+        watcher: LocalName,
+        proofs: Vec<ComponentId>,
+        origins: &[Origin],
+    ) {
+        let sources = list_sources(origins, &proofs);
+        let held_lane = compute_held_lane(&sources, &proofs);
+        let event = Event::Notification { watcher, proofs };
+        let proofs = Proofs::from_event(&event);
+        let results = &self.ordering.held_results;
+        let is_held = iter_preceding_sources(&proofs.components)
+            .any(|source| results.iter_results(component, source, u64::MAX).next().is_some())
+            || self.store.get_lane_length(component, held_lane) > 0
+            || (self.request_proof_flush(component, &proofs))
+                .is_none_or(|flush| self.find_wait(component, &proofs.components, flush).is_some());
+        match is_held {
+            true => self.hold_notification(component, held_lane, event, sources),
+            false => self.push_event(component, Lane::Notifications, event),
+        }
+    }
+
+    /// `event` is about to be stored at `position`.
+    pub(crate) fn add_to_proof_order(
+        &mut self,
+        component: HolderId,
+        position @ (lane, _): EventPosition,
+        event: &Event,
+    ) {
+        if lane == Lane::Notifications {
+            return;
+        }
+        let proofs = Proofs::from_event(event);
+        if !proofs.components.is_empty() {
+            let Some(flush) = self.request_proof_flush(component, &proofs) else { return };
+            match self.find_wait(component, &proofs.components, flush.clone()) {
+                Some(_) => {
+                    _ = self.ordering.proofs.flushes.insert((component, position), Some(flush))
+                }
+                None => self.follow_queued_results(component, position),
+            }
+        } else if find_sending_component(lane).is_some() {
+            self.follow_held_results(component, position);
+        }
+    }
+
+    /// The event at `position` has left its lane.
+    pub(crate) fn remove_from_proof_order(
+        &mut self,
+        component: HolderId,
+        position @ (lane, index): EventPosition,
+        is_lane_empty: bool,
+    ) {
+        let order = &mut self.ordering.proofs;
+        order.flushes.remove(&(component, position));
+        order.held_result_ends.remove(&(component, position));
+        if let Some(ends) = order.notification_ends.get_mut(&component) {
+            ends.remove(&position);
+        }
+        match lane {
+            // Indexes restart in an emptied lane.
+            Lane::Notifications if is_lane_empty => _ = order.notification_ends.remove(&component),
+            Lane::Admin => _ = order.admin_deadlines.remove(&component),
+            _ if lane.is_held() => self.remove_held_result(component, lane, index),
+            _ => {}
+        }
+    }
+
+    /// Finds a lane that still has messages of a component that one of `proofs` names.
+    fn find_final_messages(&mut self, component: HolderId, proofs: &[ComponentId]) -> Option<Lane> {
+        let mut lanes = proofs.iter().map(|sender| Lane::Messages(Sender::from_component(*sender)));
+        lanes.find(|lane| self.store.get(LaneKey(component, *lane)).is_some())
+    }
+
+    /// Returns `None` while an event with `proofs` waits for final messages.
+    fn request_proof_flush(&mut self, component: HolderId, proofs: &Proofs) -> Option<FlushTicket> {
+        if self.find_final_messages(component, &proofs.components).is_some() {
+            return None;
+        }
+        let watcher = proofs.watcher.and_then(|name| self.store.get(WatcherKey(component, name)));
+        let subscriptions =
+            watcher.map(|watcher| watcher.subscriptions.clone()).unwrap_or_default();
+        let has_shared_proof = proofs.has_shared_argument
+            || subscriptions.iter().any(|subscription| {
+                let outcome = &self.store.get_promise(subscription.promise).outcome;
+                outcome.iter().flat_map(iter_outcome_slots).any(is_shared_proof)
+            });
+        Some(match has_shared_proof {
+            true => self.request_watch_flush(component),
+            false => self.request_flush(component, FlushKind::SettledWatches),
+        })
+    }
+
+    /// Finds what an event with `proofs` and `flush` awaits in the steps 2 and 3.
+    fn find_wait(
+        &self,
+        component: HolderId,
+        proofs: &[ComponentId],
+        flush: FlushTicket,
+    ) -> Option<Wait> {
+        let Some(number_end) = flush.get_number_end() else { return Some(Wait::Flush(flush)) };
+        self.ordering.watches.find_join(component, proofs, number_end).map(Wait::Join)
+    }
+
+    /// Begins step 4 for the event at `position`.
+    fn follow_queued_results(&mut self, component: HolderId, position: EventPosition) {
+        let order = &mut self.ordering.proofs;
+        order.flushes.insert((component, position), None);
+        if let Some(bounds) = self.store.get(LaneKey(component, Lane::Notifications)) {
+            order
+                .notification_ends
+                .entry(component)
+                .or_default()
+                .insert(position, bounds.events.end);
+        }
+        self.follow_held_results(component, position);
+    }
+
+    /// Makes the event at `position` follow those of the present held results that concern it.
+    fn follow_held_results(&mut self, component: HolderId, position: EventPosition) {
+        if self.has_held_results(component) {
+            let number_end = self.ordering.held_results.get_number_end();
+            self.ordering.proofs.held_result_ends.insert((component, position), number_end);
+        }
+    }
+
+    /// Takes the first event of a lane, which has `proofs` and is past step 1, through the steps 2 and 3.
+    fn await_flush_and_joins(
+        &mut self,
+        component: HolderId,
+        position: EventPosition,
+        proofs: &[ComponentId],
+    ) -> Result<(), Wait> {
+        if !self.ordering.proofs.flushes.contains_key(&(component, position)) {
+            self.request_lane_flushes(component, position.0);
+        }
+        let Some(flush) = self.ordering.proofs.flushes[&(component, position)].clone() else {
+            return Ok(());
+        };
+        self.find_wait(component, proofs, flush).map_or(Ok(()), Err)?;
+        self.release_delayed_results(component, Successor::Proof { proofs, is_selective: true });
+        self.follow_queued_results(component, position);
+        Ok(())
+    }
+
+    /// Requests a flush for the first events of `lane` that have waited for final messages, or under another leader.
+    fn request_lane_flushes(&mut self, component: HolderId, lane: Lane) {
+        let indexes =
+            self.store.get(LaneKey(component, lane)).expect("lane has a head").events.clone();
+        for index in indexes.take(MAX_SHARING_EVENT_COUNT) {
+            let key = (component, (lane, index));
+            let event = self.store.get(EventKey(component, lane, index)).expect("lane is dense");
+            let proofs = Proofs::from_event(event);
+            if !proofs.components.is_empty()
+                && !self.ordering.proofs.flushes.contains_key(&key)
+                && let Some(flush) = self.request_proof_flush(component, &proofs)
+            {
+                self.ordering.proofs.flushes.insert(key, Some(flush));
+            }
+            if !self.has_step_budget() {
+                break;
+            }
+        }
+    }
+
+    /// Returns the lane to serve instead of `lane`, so that a termination proof never overtakes the terminated
+    /// component's messages and results, nor a timer an earlier event.
+    pub(crate) fn select_causal_lane(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+    ) -> Result<Lane, Wait> {
+        if lane != Lane::Timers || self.has_trapped(component, lane) {
+            return self.follow_prerequisites(component, lane);
+        }
+        let Some(first_lane) = self.iter_lanes_before_timer(component, lane).next() else {
+            return Ok(lane);
+        };
+        // A notification that waits for a join holds only other proofs.
+        let follow_lane = |kernel: &mut Self, earlier_lane: Lane| match kernel
+            .follow_prerequisites(component, earlier_lane)
+        {
+            Err(Wait::Join(_)) if earlier_lane.is_held() => None,
+            result => Some(result),
+        };
+        follow_lane(self, first_lane).unwrap_or_else(|| {
+            let lanes = Vec::from_iter(self.iter_lanes_before_timer(component, lane).skip(1));
+            lanes
+                .into_iter()
+                .find_map(|other_lane| follow_lane(self, other_lane))
+                .unwrap_or(Ok(lane))
+        })
+    }
+
+    /// Holds `lane` until `wait` has ended.
+    pub(crate) fn hold_waiting_lane(&mut self, component: HolderId, lane: Lane, wait: Wait) {
+        match wait {
+            Wait::Flush(flush) => flush.add_held_lane(lane),
+            Wait::Join(name) => self.ordering.watches.add_join_waiter(component, name, lane),
+        }
+        self.scheduler.hold_lane(component, lane);
+    }
+
+    fn follow_prerequisites(&mut self, component: HolderId, mut lane: Lane) -> Result<Lane, Wait> {
+        // The waiter of each edge is the preceding lane of the edge before it, and the last one waits for `lane`.
+        let (mut path, mut ignored_edges) = (Vec::<Edge>::new(), IgnoredEdges::new());
+        loop {
+            let ignored_index = match self.find_prerequisite(component, lane, &ignored_edges) {
+                Ok(None) => return Ok(lane),
+                Ok(Some(edge)) => {
+                    path.push(edge);
+                    lane = edge.preceding_lane;
+                    let cycle_start = path.iter().position(|edge| edge.waiter == lane);
+                    cycle_start
+                        .and_then(|start| (start..path.len()).min_by_key(|index| path[*index]))
+                }
+                // A notification that waits for a join holds only other proofs.
+                Err(wait @ Wait::Join(_)) => {
+                    Some(path.iter().rposition(|edge| !edge.has_proofs).ok_or(wait)?)
+                }
+                Err(wait) => return Err(wait),
+            };
+            if let Some(index) = ignored_index {
+                lane = path[index].waiter;
+                ignored_edges.insert((lane, path[index].preceding_lane));
+                path.truncate(index);
+            }
+        }
+    }
+
+    /// Whether a proof in the head of the admin lane would overtake anything.
+    pub(crate) fn is_admin_request_premature(&mut self, component: HolderId) -> bool {
+        !matches!(self.find_prerequisite(component, Lane::Admin, &IgnoredEdges::new()), Ok(None))
+    }
+
+    /// Blocks the admin lane for a short time if its head is premature, until it has waited for [`ADMIN_TIMEOUT`].
+    /// Returns whether it has.
+    pub(crate) fn delay_premature_admin_request(&mut self, component: HolderId) -> bool {
+        let now = self.now.monotonic;
+        let is_delayed = self.is_admin_request_premature(component)
+            && now
+                < *self
+                    .ordering
+                    .proofs
+                    .admin_deadlines
+                    .entry(component)
+                    .or_insert(now + ADMIN_TIMEOUT);
+        if is_delayed {
+            self.scheduler.block_lane(component, Lane::Admin);
+            self.scheduler.schedule_wake(component, now + ADMIN_REVIEW_DELAY);
+        }
+        is_delayed
+    }
+
+    /// An event that has trapped had its turn already, and stays the next one.
+    fn has_trapped(&mut self, component: HolderId, lane: Lane) -> bool {
+        self.store.get_component(component).trapped_lane == Some(lane)
+    }
+
+    /// Finds a lane whose head must precede that of `lane`.
+    fn find_prerequisite(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        ignored_edges: &IgnoredEdges,
+    ) -> Result<Option<Edge>, Wait> {
+        if self.has_trapped(component, lane) {
+            return Ok(None);
+        }
+        let proofs = self.store.peek_event(component, lane).list_proofs();
+        let follow_lane = |(preceding_lane, dependency)| {
+            let edge =
+                Edge { dependency, waiter: lane, preceding_lane, has_proofs: !proofs.is_empty() };
+            (!ignored_edges.contains(&(lane, preceding_lane))).then_some(edge)
+        };
+        if let Some(lane) = self.find_final_messages(component, &proofs) {
+            return Ok(follow_lane((lane, Dependency::FinalMessages)));
+        }
+        if lane == Lane::Notifications || (proofs.is_empty() && !self.has_held_results(component)) {
+            return Ok(None);
+        }
+        // An event that bypasses the inbox has no position.
+        let Some(bounds) = self.store.get(LaneKey(component, lane)) else { return Ok(None) };
+        let position = (lane, bounds.events.start);
+        if !proofs.is_empty() {
+            self.await_flush_and_joins(component, position, &proofs)?;
+        }
+        let notifications = (self.follows_notifications(component, position))
+            .then_some((Lane::Notifications, Dependency::Notifications));
+        let results = self.iter_preceding_results(component, position, &proofs);
+        Ok(notifications.into_iter().chain(results).find_map(follow_lane))
+    }
+
+    fn follows_notifications(&mut self, component: HolderId, position: EventPosition) -> bool {
+        let ends = self.ordering.proofs.notification_ends.get(&component);
+        ends.and_then(|ends| ends.get(&position)).is_some_and(|end| {
+            let bounds = self.store.get(LaneKey(component, Lane::Notifications));
+            bounds.is_some_and(|bounds| bounds.events.start < *end)
+        })
+    }
+
+    /// The lanes of the held results that the event at `position`, which has `proofs`, must follow.
+    fn iter_preceding_results(
+        &mut self,
+        component: HolderId,
+        position @ (lane, index): EventPosition,
+        proofs: &[ComponentId],
+    ) -> impl Iterator<Item = (Lane, Dependency)> {
+        let held_results = &self.ordering.held_results;
+        let end = self.ordering.proofs.held_result_ends.get(&(component, position));
+        let end = end.copied().unwrap_or(held_results.inherited_end);
+        let own_result = self.store.get(HeldResultKey(component, lane, index));
+        let iter_results = move |source, create_dependency: fn(_) -> Dependency| {
+            // Results from one source keep their order of arrival.
+            let same_source =
+                own_result.filter(|result| result.iter_sources().any(|own| own == source));
+            let results = held_results.iter_results(
+                component,
+                source,
+                same_source.map_or(end, |result| result.number),
+            );
+            results.map(move |(number, lane)| (lane, create_dependency(Reverse(number))))
+        };
+        let sender = find_sending_component(lane).map(Source::Contributor);
+        (iter_preceding_sources(proofs)
+            .flat_map(move |source| iter_results(source, Dependency::FinalResult)))
+        .chain(
+            sender
+                .into_iter()
+                .flat_map(move |source| iter_results(source, Dependency::EarlierResult)),
+        )
+    }
+
+    /// Says what a proof, an ordered timer or the exit of `component` waits for.
+    pub(crate) fn describe_wait(&mut self, component: HolderId) -> Option<String> {
+        self.describe_flush(component).or_else(|| {
+            let name = self.ordering.watches.find_awaited_join(component)?;
+            let handler = self.store.get(WatcherKey(component, name))?.handler;
+            let handler = get_schema_name(&self.store.get_component(component).schemas, handler);
+            Some(format!("the incomplete join with handler={handler} and name={name}"))
+        })
+    }
+}
