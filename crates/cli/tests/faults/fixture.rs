@@ -145,14 +145,27 @@ impl Fixture {
     }
 
     /// Once `node` leads a recorder's shard, the final check reads that node's copy of the state.
-    pub fn wait_until_leading(&self, node: NodeId) {
-        self.wait_until("the node leads a kernel shard", || self.is_leading(node));
-    }
-
-    /// Like [`Self::wait_until_leading`], for a test that is about to kill the process anyway.
     ///
     /// A process that the machine's other load has starved is by design given no leadership for
-    /// 90 s after each episode, so `node` is restarted if a leader reports that.
+    /// 90 s after each episode. Only if a leader has reported that, the timeout restarts `node`
+    /// instead of failing the test.
+    pub fn wait_until_leading(&self, node: NodeId) {
+        let deadline = Instant::now() + TIMEOUT;
+        while !self.is_leading(node) {
+            if Instant::now() >= deadline {
+                assert!(
+                    self.is_failback_postponed(node),
+                    "timeout until node={node} leads a kernel shard: {:#?}",
+                    self.summarize_shards()
+                );
+                return self.restart_until_leading(node);
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Like [`Self::wait_until_leading`], but restarts a starved `node` at once. It is for a test
+    /// that is about to kill the process anyway.
     pub fn restart_until_leading(&self, node: NodeId) {
         self.wait_until("the node leads a kernel shard", || {
             let is_leading = self.is_leading(node);
