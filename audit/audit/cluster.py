@@ -1,6 +1,7 @@
 """A local cluster whose node processes are children of the harness."""
 
 import asyncio
+import contextlib
 import json
 import os
 import random
@@ -9,12 +10,13 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import time
 import tomllib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 CLIENT_PORT, PEER_PORT, PROXIED_PEER_PORT = 21400, 21401, 21402
 MAX_NODE_COUNT = 24
@@ -266,3 +268,23 @@ class Cluster:
         for path in self.directory.glob("*"):
             if path.is_dir():
                 shutil.rmtree(path)
+
+
+ClusterType = TypeVar("ClusterType", bound=Cluster)
+
+
+@contextlib.contextmanager
+def open_temporary_cluster(
+    cluster_type: type[ClusterType], binary: Path, node_flags: Sequence[str] = (), log_directory: Path | None = None
+) -> Iterator[ClusterType]:
+    """Yields a cluster without nodes. At the end, copies its logs to `log_directory` or NODE_LOG_DIRECTORY, if set."""
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
+        cluster = cluster_type(binary, Path(directory) / "cluster", node_flags)
+        try:
+            yield cluster
+        finally:
+            cluster.destroy()
+            if destination := log_directory or os.environ.get("NODE_LOG_DIRECTORY"):
+                Path(destination).mkdir(parents=True, exist_ok=True)
+                for path in cluster.directory.glob("*.log"):
+                    shutil.copy(path, destination)

@@ -9,7 +9,7 @@ until all are up. The control keeps the node's current disk.
 import sys
 import time
 
-from support import COUNTER_V1, IS_CONTROL, Cluster, run_reproduction
+from support import COUNTER_V1, IS_CONTROL, Cluster, run_reproduction, wait_until
 
 
 def reproduce():
@@ -21,9 +21,9 @@ def reproduce():
     copy = cluster.copy_disk(node)
     cluster.query_json("cluster", "set-replicas", 3)
     assert cluster.wait_until_healthy(60)
-    time.sleep(5)
     membership = "shard=1 voters={NodeId(1), NodeId(2), NodeId(3)}"
-    assert all(membership in cluster.get_log_path(peer).read_text() for peer in cluster.nodes), "shard=1 did not grow"
+    logs = [cluster.get_log_path(peer) for peer in cluster.nodes]
+    assert wait_until(lambda: all(membership in log.read_text() for log in logs), 60), "shard=1 did not grow"
     assert cluster.call_method("counter", "increment", amount=10) == 11
     time.sleep(5)
     for peer in cluster.nodes:

@@ -4,10 +4,8 @@ import http.client
 import json
 import os
 import queue
-import random
 import re
 import shutil
-import socket
 import ssl
 import subprocess
 import sys
@@ -15,18 +13,18 @@ import tempfile
 import threading
 import time
 import tomllib
-import traceback
 from pathlib import Path
 
 import grpc
 from vatwork.v1 import gateway_pb2
 
 from audit.builds import compile_module
+from audit.cluster import CLIENT_PORT, PEER_PORT, reserve_subnet
+from audit.verdict import exit_with_verdict  # noqa: F401
 
 BINARY = os.environ["VATWORK_BINARY"]
 COMPONENTS = Path(os.environ["VATWORK_COMPONENTS"])
 IS_CONTROL = "--control" in sys.argv
-CLIENT_PORT, PEER_PORT = 21400, 21401
 MAX_RSS_MIB = 6000
 MAX_TOTAL_RSS_MIB = 9000
 
@@ -44,13 +42,7 @@ class Cluster:
         self.directory = Path(tempfile.mkdtemp(prefix="vatwork-stress-"))
         self.config_path = self.directory / "client.toml"
         self.processes, self.peak_rss_mib, self.is_closed, self.is_memory_exceeded = {}, 0, False, False
-        for _ in range(100):
-            self.subnet = f"127.{random.SystemRandom().randrange(100, 250)}.{random.SystemRandom().randrange(256)}"
-            try:
-                self.reservation = socket.create_server((f"{self.subnet}.254", CLIENT_PORT))
-                break
-            except OSError:
-                continue
+        self.subnet, self.reservation = reserve_subnet()
 
     def __enter__(self):
         try:
@@ -231,16 +223,3 @@ class Stream:
     def close(self):
         self.frames.put(None)
         self.channel.close()
-
-
-def exit_with_verdict(run_scenario):
-    """`run_scenario` returns `(has_bug, description)`."""
-    try:
-        has_bug, description = run_scenario()
-        status, verdict = (1, f"BUG: {description}") if has_bug else (0, f"OK: {description}")
-    except BaseException as error:
-        traceback.print_exc()
-        status, verdict = 2, f"UNDECIDED: {error!r}"
-    sys.stderr.flush()
-    print(verdict, flush=True)
-    os._exit(status)
