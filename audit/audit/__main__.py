@@ -14,7 +14,7 @@ from audit.modules import COMMON_MODULES, prepare_modules
 from audit.runner import RunSettings, run_scenario
 from audit.timings import UNKNOWN_TIMING, read_timings, record_timings
 
-CORES_PER_JOB = 5
+CORES_PER_JOB = 4
 
 
 def parse_arguments() -> argparse.Namespace:

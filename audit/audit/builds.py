@@ -47,8 +47,8 @@ overflow-checks = true
 """
 
 
-class BuildError(Exception):
-    """The message has the compiler's diagnostics."""
+class CommandError(Exception):
+    """A command exited with a non-zero status. The message has its diagnostics."""
 
 
 def run_build_command(*command: str | Path, cwd: Path) -> None:
@@ -56,7 +56,7 @@ def run_build_command(*command: str | Path, cwd: Path) -> None:
     result = subprocess.run(command, cwd=cwd, env=environment, capture_output=True, text=True, check=False)
     if result.returncode != 0:
         print(result.stderr, file=sys.stderr)
-        raise BuildError(result.stderr)
+        raise CommandError(result.stderr)
 
 
 def compute_digest(*values: object) -> str:

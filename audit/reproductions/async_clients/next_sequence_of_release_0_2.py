@@ -19,7 +19,7 @@ from pathlib import Path
 import support
 from support import IS_CONTROL, run_scenario, start_application, start_cluster
 
-from audit.builds import BuildError, compile_program
+from audit.builds import CommandError, compile_program
 
 
 def build_old_driver() -> Path | None:
@@ -32,7 +32,7 @@ def build_old_driver() -> Path | None:
     source = Path(__file__).with_name("session_driver.rs").read_text().replace("session.get_sequence_end()", expression)
     try:
         return compile_program(name, source)
-    except BuildError as error:
+    except CommandError as error:
         assert "get_next_sequence" in str(error), error
         return None
 

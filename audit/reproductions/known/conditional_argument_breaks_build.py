@@ -4,15 +4,15 @@
 The control assigns the call to a variable first.
 """
 
-import subprocess
-
 from support import IS_CONTROL, Cluster, build_module, run_reproduction
+
+from audit.builds import CommandError
 
 
 def reproduce():
     try:
         module = build_module("conditional_argument", "nested" if IS_CONTROL else "")
-    except subprocess.CalledProcessError as error:
+    except CommandError as error:
         if IS_CONTROL:
             raise
         return True, str(error)

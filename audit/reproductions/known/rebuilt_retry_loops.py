@@ -4,10 +4,11 @@
 The control keeps the waiter's 0.1 module.
 """
 
-import subprocess
 import time
 
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction
+
+from audit.builds import CommandError
 
 
 def reproduce():
@@ -15,7 +16,7 @@ def reproduce():
     build_module("positions")  # Shows that the toolchain works, so that the next failure is a refusal.
     try:
         rebuilt = build_module("retrier")
-    except subprocess.CalledProcessError:
+    except CommandError:
         return False, "the unchanged source no longer compiles"
     cluster = Cluster(1)
     for name in ("hub", "relay", "waiter"):

@@ -4,7 +4,7 @@ import os
 import sys
 from pathlib import Path
 
-from audit.builds import BuildError, compile_module
+from audit.builds import CommandError, compile_module
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "operator"))
 
@@ -18,7 +18,7 @@ def build_module(source_name):
     """Returns the module's path, or None if `vatwork build` refuses a `#[data]` type of the source."""
     try:
         return compile_module(BINARY, Path(__file__).parent / source_name, package="probe")
-    except BuildError as error:
+    except CommandError as error:
         if any(line.startswith("error") and "#[data]" in line for line in str(error).splitlines()):
             return None
         raise
