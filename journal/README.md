@@ -24,6 +24,7 @@ open bugs.
 - [Coalescing a client's frames](design/client-coalescing.md)
 - [How the client resends and cleans up](design/client-resending.md)
 - [Review of the code's structure](design/code-structure.md)
+- [Separating a component's identity from its location](design/component-location.md)
 - [What a connection can make a node hold](design/connection-budgets.md)
 - [What the safety changes of 0.2 cost](design/cost-of-safety.md)
 - [Costly requests of tokens that can change nothing](design/costly-requests.md)
@@ -104,6 +105,7 @@ open bugs.
 - [What the settlement workload consists of, and how it is checked](design/settlement-workload.md)
 - [Compiling a module once](design/shared-compilation.md)
 - [Shared values and bulk data](design/shared-values.md)
+- [Shortening CI without dropping a test](design/short-ci.md)
 - [Simulating whole clusters](design/simulation.md)
 - [Spawn trees](design/spawn-trees.md)
 - [Review of the speed changes and of changed fault tests](design/speed-change-review.md)
