@@ -7,8 +7,8 @@ use std::{
 };
 
 /// The SDK, the testkit, and the workspace crates that they depend on.
-const CRATE_DIRECTORIES: [&str; 8] =
-    ["abi", "engine", "kernel", "sdk", "sdk-macros", "storage", "testkit", "types"];
+const CRATE_DIRECTORIES: [&str; 9] =
+    ["abi", "engine", "kernel", "layouts", "sdk", "sdk-macros", "storage", "testkit", "types"];
 
 fn main() -> io::Result<()> {
     let workspace = fs::canonicalize("../..")?;

@@ -17,7 +17,6 @@
 //! | `quota` | Charging components for what they queue, and limiting them to the space on disk. |
 //! | `lifecycle` | Modules, spawn, upgrade, migration, termination and the sweeper. |
 //! | `trees` | The ancestry, limits and termination of spawn trees. |
-//! | `layouts` | How stored records are encoded, and whether another module would read them. |
 //! | `session` | Durable client sessions. |
 //! | `inspect`, `audit` | Read-only reports. |
 //! | `backup` | Checking a consistent cut, and loading one. |
@@ -33,7 +32,6 @@ mod forced_recovery;
 mod identity;
 mod inspect;
 mod kernel;
-mod layouts;
 mod lifecycle;
 mod location;
 mod names;

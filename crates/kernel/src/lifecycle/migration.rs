@@ -7,6 +7,11 @@ use vatwork_abi::{
     self as abi, Incarnation, Manifest, NameKind, Reason, Record, Rejection, SchemaOwner,
     layout::Layouts, services::ServiceError,
 };
+use vatwork_layouts::{
+    Budget,
+    author_code::{is_of_earlier_sdk, may_run_author_code},
+    shared_entries::{has_several_handles, list_other_entry_types},
+};
 use vatwork_types::engine::GuestModule;
 
 use super::upgrade_check::STEP_COST_NS;
@@ -18,11 +23,6 @@ use crate::{
         routing::{create_failure, create_plain_value},
     },
     identity::{HolderId, Identity, Resolver},
-    layouts::{
-        Budget,
-        author_code::{is_of_earlier_sdk, may_run_author_code},
-        shared_entries::{has_several_handles, list_other_entry_types},
-    },
     names::{DURABLE, is_root},
     storage::{
         Key, KeyRange, Store, encode_into,

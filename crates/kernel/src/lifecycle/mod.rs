@@ -1,7 +1,6 @@
 //! The lifecycle of a component: its modules, spawn, upgrades, migrations, termination and clean-up.
 
 pub mod admin;
-mod compatibility;
 mod feeders;
 mod history;
 mod migration;

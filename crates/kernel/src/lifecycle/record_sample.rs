@@ -1,11 +1,11 @@
 //! Reads a bounded number of a component's records, for an upgrade's check.
 
 use vatwork_abi::{NameKind, Record};
+use vatwork_layouts::sample::RecordSample;
 
 use super::upgrade_check::find_root_record;
 use crate::{
     identity::HolderId,
-    layouts::sample::RecordSample,
     names::{DURABLE, get_root_name},
     storage::{
         Key, KeyRange, Store,

@@ -11,11 +11,11 @@ use vatwork_abi::{
     ModuleHash, Rejection, Value,
     services::{self, ServiceError, Spawned, UpgradeArguments, UpgradeOptions, UpgradeReport},
 };
+use vatwork_layouts::{compatibility::Verdict, records::Modules};
 use vatwork_types::{MonotonicTime, engine::GuestModule, inspect::UpgradeRecord};
 
 use super::{
     admin::{create_index_slot, decode_arguments, encode_result, get_slot_indexes},
-    compatibility::Verdict,
     history::check_request_key,
     start_budget::limit_start,
     upgrade_check::{AcceptedModule, find_root_record},
@@ -28,7 +28,6 @@ use crate::{
         routing::{create_failure, create_plain_value},
     },
     identity::{HolderId, Identity, Message},
-    layouts::records::Modules,
     storage::{
         rows::{Lane, Status},
         schema::ComponentKey,

@@ -2,35 +2,32 @@
 //! the layouts do not decide the check, and then a bounded number.
 
 use std::{
-    cell::LazyCell,
-    collections::{BTreeSet, btree_map::Entry},
-    rc::Rc,
-    sync::Arc,
-    task::Poll,
-    time::Duration,
+    cell::LazyCell, collections::btree_map::Entry, rc::Rc, sync::Arc, task::Poll, time::Duration,
 };
 
 use vatwork_abi::{
     Delivery, Event, Manifest, ModuleHash, Record, SchemaOwner,
     services::{ServiceError, UpgradeOptions},
 };
+use vatwork_layouts::{
+    Budget, MAX_STEP_COUNT, TooComplex,
+    clock_defaults::find_clock_default,
+    compatibility::{Verdict, check_upgrade},
+    description::{ModuleDescription, ModuleLayouts},
+    extend_schemas,
+    hidden_types::{UpgradeFacts, list_hidden_type_problems},
+    records::{Modules, RecordCheck, RecordLayouts, create_first_stamps, infer_stamps},
+    undeclared::{StepOutcome, list_undeclared_problems},
+};
 use vatwork_types::engine::{
     ExecutionLimits, ExecutionStatus, GuestModule, SyscallFlow, SyscallHandler,
 };
 
-use super::compatibility::{MAX_SENTENCE_COUNT, Verdict, check_upgrade, truncate_sentences};
 use super::record_sample::read_record_sample;
 use crate::{
     Kernel,
+    delivery::dead_letters::truncate_text,
     identity::HolderId,
-    layouts::{
-        Budget, MAX_STEP_COUNT, TooComplex,
-        clock_defaults::find_clock_default,
-        description::{ModuleDescription, ModuleLayouts},
-        hidden_types::{UpgradeFacts, list_hidden_type_problems},
-        records::{Modules, RecordCheck, RecordLayouts, create_first_stamps, infer_stamps},
-        undeclared::{StepOutcome, list_undeclared_problems},
-    },
     names::{MAX_INCARNATION, get_root_name},
     storage::{
         Store, encode,
@@ -40,6 +37,9 @@ use crate::{
     transaction::{Version, check_limit},
 };
 
+/// Keeps an upgrade's answer within `MAX_BODY_BYTES`, above which another shard refuses it.
+const MAX_SENTENCE_COUNT: usize = 200;
+const MAX_WARNING_COUNT: usize = 32;
 pub(super) const STEP_COST_NS: u64 = 50;
 /// A guest that runs for a check is charged `SLICE_STEP_COUNT` steps for each `SLICE_FUEL` begun.
 const SLICE_FUEL: u64 = 25_000;
@@ -55,11 +55,10 @@ pub struct AcceptedModule {
     pub extended_layouts: Modules,
 }
 
-/// Appends the schemas of `manifest` that `known` lacks.
-pub(super) fn extend_schemas(known: &[SchemaOwner], manifest: &Manifest) -> Rc<[SchemaOwner]> {
-    let known_set = BTreeSet::from_iter(known);
-    let owners = manifest.iter_schemas().map(|(owner, _)| owner);
-    known.iter().cloned().chain(owners.filter(|owner| !known_set.contains(owner))).collect()
+fn truncate_sentences(sentences: &mut Vec<String>, max_count: usize) {
+    let omitted_count = sentences.len().saturating_sub(max_count);
+    let summary = (omitted_count > 0).then(|| format!("and {omitted_count} more"));
+    *sentences = sentences.drain(..).take(max_count).map(truncate_text).chain(summary).collect();
 }
 
 pub(super) fn find_root_record(store: &mut Store, component: HolderId) -> Option<&Record> {
@@ -258,8 +257,10 @@ impl Kernel {
             };
             let clock_default = find_clock_default(&check, &run_step, &clock_budget);
             verdict.problems.extend(clock_default.unwrap_or_default());
-            truncate_sentences(&mut verdict.problems, MAX_SENTENCE_COUNT);
         }
+        truncate_sentences(&mut verdict.problems, MAX_SENTENCE_COUNT);
+        truncate_sentences(&mut verdict.changes, MAX_SENTENCE_COUNT);
+        truncate_sentences(&mut verdict.warnings, MAX_WARNING_COUNT);
         self.store.add_cost(clock_budget.get_step_count() as u64 * STEP_COST_NS);
         (candidate.verdict, candidate.extended_layouts) = (verdict, extended);
         candidate.version.stamps = Some(Rc::new(stamps));

@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, ops::Range, rc::Rc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, ModuleHash, Outcome, Record, SchemaOwner};
+pub use vatwork_layouts::SchemaIndex;
 use vatwork_types::{
     ClientId, ComponentId, ProcessId, ShardId, TokenId, TraceId, inspect::DeadLetter,
     overload::Overload, session::CommandId,
@@ -68,10 +69,6 @@ pub enum ShardOrigin {
     UnverifiedReplacement,
     Replacement,
 }
-
-/// A position in [`Component::schemas`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct SchemaIndex(pub usize);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Component {

@@ -11,6 +11,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use vatwork_abi::{Incarnation, LocalName, Manifest, ModuleHash, Record};
+use vatwork_layouts::{description::ModuleLayouts, stamps::Stamps};
 use vatwork_types::{
     ClientId, ComponentId, ProcessId, ShardId, TokenId, TraceId,
     backup::RestoreProgress,
@@ -29,7 +30,6 @@ use super::{
 use crate::{
     channels::{flows::Destination, frame::Item},
     identity::{HolderId, Identity, Message, ObjectId, PromiseId, RetryChain, Sender},
-    layouts::{description::ModuleLayouts, stamps::Stamps},
     references::bodies::{BodyId, StoredBody},
 };
 

@@ -31,6 +31,7 @@ use vatwork_abi::{
     Incarnation, LocalName, LogLevel, Manifest, NameKind, Outcome, Record, SchemaOwner, Syscall,
     SyscallResult,
 };
+use vatwork_layouts::{description::ModuleLayouts, stamps::Stamps};
 use vatwork_types::{
     ComponentId, TraceId,
     engine::{SyscallFlow, SyscallHandler},
@@ -39,7 +40,6 @@ use vatwork_types::{
 use crate::{
     delivery::dead_letters::truncate_text,
     identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain},
-    layouts::{description::ModuleLayouts, stamps::Stamps},
     names::NameAllocator,
     promises::watchers::Trigger,
     references::bodies::{BodyId, is_service, visit_outcome_values},

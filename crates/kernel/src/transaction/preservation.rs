@@ -1,4 +1,4 @@
-//! Adds the [unknown fields](crate::layouts::unknown_fields) of the records that a delivery read to
+//! Adds the [unknown fields](vatwork_layouts::unknown_fields) of the records that a delivery read to
 //! those that it wrote. A component whose module declares or carries every stored field skips all of this.
 
 use std::{
@@ -11,16 +11,14 @@ use vatwork_abi::{
     codec::{CodecError, Item, decode_value, encode_value},
     layout::Layouts,
 };
+use vatwork_layouts::{
+    stamps::Stamps,
+    unknown_fields::{AmbiguousField, ValueChange, WriteKind, find_uncopied_field, keep_fields},
+    values::select_value,
+};
 
 use super::{Effect, Scope, Trap, check_limit, check_value_size};
 use crate::{
-    layouts::{
-        stamps::Stamps,
-        unknown_fields::{
-            AmbiguousField, ValueChange, WriteKind, find_uncopied_field, keep_fields,
-        },
-        values::select_value,
-    },
     names::{get_root_name, is_root},
     storage::{
         rows::{Object, Referent, SchemaIndex},

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{ModuleHash, Record, layout::TypeIndex};
 
-use crate::storage::rows::SchemaIndex;
+use crate::SchemaIndex;
 
 /// The number of live records for each schema and stamp number.
 pub type RecordCounts = BTreeMap<(SchemaIndex, u32), u64>;

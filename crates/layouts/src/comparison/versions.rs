@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use vatwork_abi::layout::{NamedType, Type, TypeIndex};
 
 use super::{Cause, Comparison, Context, Effect, Result, Segment, UnknownFieldPolicy, Usage};
-use crate::layouts::description::ModuleDescription;
+use crate::description::ModuleDescription;
 
 const NESTED_STEP_HINT: &str =
     ": a migration step runs only for a whole record, so the enclosing type needs its own";

@@ -5,23 +5,16 @@ use std::collections::BTreeMap;
 use vatwork_abi::{Durability, KindSpec, RESTORE_HANDLER, SchemaOwner, layout::Type};
 
 use crate::{
-    delivery::dead_letters::truncate_text,
-    layouts::{
-        Budget, TooComplex,
-        comparison::{Difference, Effect, UNKNOWN_DEFAULT_HINT, Usage, compare_types},
-        description::ModuleDescription,
-        records::{
-            RecordCheck, RecordLayouts, compare_records, describe_misplaceable_field,
-            describe_record_difference, list_record_problems, retain_breaks_of_equal_text,
-        },
+    Budget, TooComplex,
+    comparison::{Difference, Effect, UNKNOWN_DEFAULT_HINT, Usage, compare_types},
+    description::ModuleDescription,
+    records::{
+        RecordCheck, RecordLayouts, compare_records, describe_misplaceable_field,
+        describe_record_difference, list_record_problems, retain_breaks_of_equal_text,
     },
 };
 
 type Result<T = ()> = std::result::Result<T, TooComplex>;
-
-/// Keeps an upgrade's answer within `MAX_BODY_BYTES`, above which another shard refuses it.
-pub const MAX_SENTENCE_COUNT: usize = 200;
-const MAX_WARNING_COUNT: usize = 32;
 
 /// The findings of an upgrade's check, one sentence each.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -90,17 +83,8 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, RecordLayouts)> {
             verdict.warn_of_added_interface(check)?;
         }
     }
-    truncate_sentences(&mut verdict.problems, MAX_SENTENCE_COUNT);
-    truncate_sentences(&mut verdict.changes, MAX_SENTENCE_COUNT);
     verdict.warnings.sort_by_key(|warning| !warning.starts_with("irreversible"));
-    truncate_sentences(&mut verdict.warnings, MAX_WARNING_COUNT);
     Ok((verdict, layouts))
-}
-
-pub fn truncate_sentences(sentences: &mut Vec<String>, max_count: usize) {
-    let omitted_count = sentences.len().saturating_sub(max_count);
-    let summary = (omitted_count > 0).then(|| format!("and {omitted_count} more"));
-    *sentences = sentences.drain(..).take(max_count).map(truncate_text).chain(summary).collect();
 }
 
 /// Whether a record of `owner` that `module` writes can outlive it.

@@ -8,7 +8,7 @@ use vatwork_abi::{
 };
 
 use super::{Cause, Comparison, Context, Effect, Result, Segment, Usage};
-use crate::layouts::{
+use crate::{
     defaults::{DefaultChange, compare_defaults, has_default, has_trapping_default},
     members::MemberIndex,
 };

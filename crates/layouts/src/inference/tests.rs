@@ -10,7 +10,7 @@ use vatwork_abi::{FieldSpec, Manifest, layout::Type};
 use vatwork_sdk::prelude::*;
 use vatwork_types::hash_module;
 
-use crate::layouts::{
+use crate::{
     Budget, TooComplex,
     comparison::{UnknownFieldPolicy, Usage, compare_types},
     description::ModuleDescription,
@@ -171,7 +171,7 @@ fn flattened_struct_is_inferred_as_its_fields() {
     (field.name, field.type_name) = ("terms".into(), "{price: u64} #[flatten]".into());
     let [old, new] = [flattened, create_state_manifest::<Inlined>()].map(describe_module);
     let differences =
-        crate::layouts::records::compare_records(&get_root_owner(), &old, &new, &Budget::default());
+        crate::records::compare_records(&get_root_owner(), &old, &new, &Budget::default());
     assert_eq!(differences, Ok(Some(Vec::new())));
 }
 

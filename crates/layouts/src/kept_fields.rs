@@ -23,7 +23,10 @@ use super::{
     description::{ModuleDescription, ModuleLayouts},
     records::Modules,
 };
-use crate::storage::encode;
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("writing to a Vec cannot fail")
+}
 
 type Result<T> = std::result::Result<T, TooComplex>;
 

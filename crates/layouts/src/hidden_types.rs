@@ -19,7 +19,7 @@ use super::{
     records::{RecordCheck, compare_records, describe_record_difference},
     stored_keys::{KeyMatch, has_enum, match_key},
 };
-use crate::storage::rows::SchemaIndex;
+use crate::SchemaIndex;
 
 type Result<T> = std::result::Result<T, TooComplex>;
 

@@ -17,7 +17,7 @@ use vatwork_abi::{
 };
 
 use super::values::{Content, Node, ValueInterpreter, is_container, is_empty_value};
-use crate::storage::rows::SchemaIndex;
+use crate::SchemaIndex;
 
 /// The value of one record before and after a delivery.
 pub struct ValueChange<'a> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use vatwork_abi::layout::{Type, TypeIndex};
 
 use super::{Cause, Comparison, Context, Effect, Result, Segment, Usage, Visit};
-use crate::layouts::description::ModuleDescription;
+use crate::description::ModuleDescription;
 
 impl<'a> Comparison<'a> {
     pub(super) fn visit_pair(

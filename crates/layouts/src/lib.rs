@@ -2,6 +2,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | [`compatibility`] | The verdict on an upgrade. Start here. |
 //! | [`description`], `inference` | A module's layouts, as it declares them or as its type names imply. |
 //! | `paths` | Where a module stores each of its types. |
 //! | [`comparison`] | The differences between two types. |
@@ -23,6 +24,7 @@
 pub mod author_code;
 pub mod clock_defaults;
 pub mod comparison;
+pub mod compatibility;
 mod defaults;
 pub mod description;
 mod hidden_promises;
@@ -38,12 +40,26 @@ pub mod shared_entries;
 pub mod stamps;
 mod stored_keys;
 #[cfg(test)]
-pub mod test_support;
+mod test_support;
 pub mod undeclared;
 pub mod unknown_fields;
 pub mod values;
 
-use std::cell::Cell;
+use std::{cell::Cell, collections::BTreeSet, rc::Rc};
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{Manifest, SchemaOwner};
+
+/// A position in a component's list of schemas, which only [`extend_schemas`] changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SchemaIndex(pub usize);
+
+/// Appends the schemas of `manifest` that `known` lacks.
+pub fn extend_schemas(known: &[SchemaOwner], manifest: &Manifest) -> Rc<[SchemaOwner]> {
+    let known_set = BTreeSet::from_iter(known);
+    let owners = manifest.iter_schemas().map(|(owner, _)| owner);
+    known.iter().cloned().chain(owners.filter(|owner| !known_set.contains(owner))).collect()
+}
 
 /// The work that one upgrade's checks may do. A step is one type, one member or 32 bytes of text.
 pub const MAX_STEP_COUNT: usize = 1 << 19;

@@ -1,7 +1,7 @@
 //! Two collections have value types of one name, and each type has its own default.
 
 use super::*;
-use crate::layouts::shared_entries::list_other_entry_types;
+use crate::shared_entries::list_other_entry_types;
 
 #[data(name = "Balance")]
 struct Unlimited {

@@ -10,7 +10,7 @@ use super::{
     description::ModuleDescription,
     values::{Node, ValueInterpreter, select_value},
 };
-use crate::storage::rows::SchemaIndex;
+use crate::SchemaIndex;
 
 pub(super) const RECORD_BYTES_PER_STEP: usize = 4;
 

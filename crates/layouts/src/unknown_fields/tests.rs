@@ -7,8 +7,8 @@ use vatwork_abi::codec::{Item, decode_value, encode_value};
 use vatwork_sdk::prelude::*;
 
 use super::{AmbiguousField, ValueChange, WriteKind, keep_fields};
-use crate::layouts::test_support::create_state_manifest;
-use crate::storage::rows::SchemaIndex;
+use crate::SchemaIndex;
+use crate::test_support::create_state_manifest;
 
 #[data]
 struct Order {

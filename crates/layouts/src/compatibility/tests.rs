@@ -10,16 +10,13 @@ use vatwork_sdk::prelude::*;
 
 use super::{Verdict, check_upgrade};
 use crate::{
-    layouts::{
-        Budget,
-        description::ModuleDescription,
-        records::{Modules, RecordCheck, create_first_stamps, infer_stamps},
-        sample::RecordSample,
-        stamps::{RecordCounts, Stamps},
-        test_support::*,
-    },
-    lifecycle::upgrade_check::extend_schemas,
-    storage::rows::SchemaIndex,
+    Budget, SchemaIndex,
+    description::ModuleDescription,
+    extend_schemas,
+    records::{Modules, RecordCheck, create_first_stamps, infer_stamps},
+    sample::RecordSample,
+    stamps::{RecordCounts, Stamps},
+    test_support::*,
 };
 
 /// What the kernel keeps about one component for its checks.

@@ -6,7 +6,7 @@ use super::{
     Cause, Comparison, Context, Effect, MemberId, Result, Segment, UNKNOWN_FIELDS_HINT,
     UnknownFieldPolicy, Usage,
 };
-use crate::layouts::{defaults::has_default, description::ModuleDescription};
+use crate::{defaults::has_default, description::ModuleDescription};
 
 impl<'a> Comparison<'a> {
     pub(super) fn compare_structs(

@@ -25,7 +25,7 @@ use super::{
     sample::RecordSample,
     stamps::{RecordCounts, SchemaStamps, Stamp, Stamps, Writer},
 };
-use crate::storage::rows::SchemaIndex;
+use crate::SchemaIndex;
 
 type Result<T = ()> = std::result::Result<T, TooComplex>;
 

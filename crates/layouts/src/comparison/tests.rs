@@ -9,7 +9,7 @@ use vatwork_abi::{
 use vatwork_sdk::prelude::*;
 
 use super::{Effect, Usage, compare_types};
-use crate::layouts::{
+use crate::{
     Budget, TooComplex,
     records::{compare_records, list_record_problems},
     test_support::*,

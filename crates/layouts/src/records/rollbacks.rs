@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use vatwork_abi::{ModuleHash, SchemaOwner, layout::TypeIndex};
 
 use super::{RecordCheck, RecordVerdict, Result, compare_records};
-use crate::layouts::{
+use crate::{
     comparison::{Cause, Difference, Effect, MemberId, UNKNOWN_FIELDS_HINT},
     description::ModuleDescription,
     kept_fields::{KeptFields, get_field},

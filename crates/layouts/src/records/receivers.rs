@@ -5,7 +5,7 @@
 use vatwork_abi::SchemaOwner;
 
 use super::{RecordCheck, Result};
-use crate::layouts::description::ModuleDescription;
+use crate::description::ModuleDescription;
 
 /// The search for the declaration only tests each type's prefix, and each handler's name.
 const ELEMENTS_PER_STEP: usize = 64;
