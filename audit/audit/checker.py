@@ -32,8 +32,6 @@ class Checker:
         self.repeats = record.get("repeats", [])
         self.session_references = record.get("session_references", [])
         self.client_promises = record.get("client_promises", [])
-        # When release 0.1 stopped. It ordered neither timers nor HTTP requests, and its errors had fewer fields.
-        self.release_upgrade_s = record.get("release_upgrade_s", 0)
         self.logs = {
             name: [Entry(name, index, *fields) for index, fields in enumerate(log)]
             for name, log in record["logs"].items()
@@ -48,7 +46,7 @@ class Checker:
 
     def is_ordered(self, operation: dict) -> bool:
         """Returns whether later requests and timers must run after `operation`."""
-        return bool(operation["end_s"]) and operation["start_s"] >= self.release_upgrade_s
+        return bool(operation["end_s"])
 
     def find_violations(self) -> list[str]:
         checks = (
@@ -148,8 +146,6 @@ class Checker:
         for repeat in self.repeats:
             operation, response = operations[repeat["id"]], repeat["response"]
             first_response = operation.get("response") or {}
-            if "error" in response and "error" in first_response and operation["start_s"] < self.release_upgrade_s:
-                response = {"error": {field: response["error"].get(field) for field in first_response["error"]}}
             if response != first_response:
                 yield f"idempotency: {repeat} differs from {first_response}"
 

@@ -1,6 +1,7 @@
 """Large commits, changes of the replica count, and the step from the previous release, during faults."""
 
 import asyncio
+import signal
 import time
 
 from audit import faults
@@ -123,7 +124,6 @@ async def run_release_upgrade(context: Context) -> None:
     await asyncio.sleep(0.3)
     cluster.binary = binary
     await faults.kill_cluster(context)
-    step_s = time.monotonic()
     for _ in range(3):  # While the stores are converted.
         await asyncio.sleep(generator.uniform(0.2, 1.5))
         await faults.kill_cluster(context)
@@ -139,6 +139,33 @@ async def run_release_upgrade(context: Context) -> None:
             context.record_violation(f"upgrade: the rebuilt module was refused: {upgrade}")
     await faults.wipe_node(context, (await cluster.get_shard_status(1))["leader"], 0.3)
     await context.require_recovery("an empty disk")
-    record = await context.collect_record()
-    context.check_record({**record, "release_upgrade_s": step_s})
-    await context.check_cluster(cluster)
+    await context.finish_and_check()
+
+
+@register_scenario("safety", needs_previous_release=True)
+async def run_release_restart(context: Context) -> None:
+    """The documented upgrade under load: all nodes restart at once, and one is killed while it converts a shard."""
+    assert context.previous_release
+    binary = context.binary
+    context.binary, context.module_directory = context.previous_release
+    await context.set_up(3, shard_count=3)
+    cluster = context.cluster
+    context.workload.start_clients()
+    await park_promises(context, "recorder-1", 4000)
+    await asyncio.sleep(5)
+    context.record_fault("SIGTERM of all nodes, and the start of the new binary")
+    await asyncio.gather(*(cluster.stop_node(node, signal.SIGTERM) for node in cluster.nodes))
+    cluster.binary = binary
+    for node in cluster.nodes:
+        cluster.start_node(node)
+    async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+        while not (
+            converting_nodes := [
+                node for node in cluster.nodes if "converting the rows" in cluster.get_log_path(node).read_text()
+            ]
+        ):
+            await asyncio.sleep(0.002)
+    await faults.fail_node(context, converting_nodes[0], "kill", 0.3)
+    await context.require_recovery("the start of the new binary")
+    await asyncio.sleep(5)
+    await context.finish_and_check()

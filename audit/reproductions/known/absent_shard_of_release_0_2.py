@@ -34,8 +34,9 @@ def check_backup_commands(cluster):
 
 
 def reproduce():
+    module = build_module("poller")
     support.BINARY = Path(os.environ["VATWORK_0_2_BINARY"])
-    module, cluster = build_module("poller"), Cluster()
+    cluster = Cluster()
     cluster.deploy_component("caller", module)
     component = cluster.deploy_component("bank", module)["component"]
     target = refer_to(component if IS_CONTROL else component.replace("c1.", "c11."))

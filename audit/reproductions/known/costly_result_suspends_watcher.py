@@ -1,11 +1,9 @@
 # test: pass
 # test: pass --rejection
 # test: fail --decodable
-# test: fail requires=release-0.2 --sdk-0.2
 # known issue: Hangs and crashes
 # trigger: A callee's result decodes just within the limits of a watcher with `on_trap = suspend`, and leaves too little
-#   for its handler; or it exceeds them in a join; or the watcher is a module of the 0.1 or 0.2 SDK, and the result
-#   exceeds them
+#   for its handler; or it exceeds them in a join
 # effect: The watcher is [suspended](journal/bugs/costly-result-suspends.md) for all callers.
 # avoid: Use `on_trap = reject` for a component with untrusted callees.
 """A counterparty's answer must not suspend a watcher that has `on_trap = suspend`.
@@ -13,25 +11,18 @@
 The counterparty returns 300 KB that take over 32 MiB when decoded. With `--rejection` it fails with causes of just
 under 2 MiB, which the watcher passes on with `resolver.settle`. The control's answers are a tenth as large.
 With `--decodable` the answer decodes within that limit, and its handler needs 16 MiB whatever the answer is.
-With `--sdk-0.2` the module has that release's SDK.
 """
 
 import json
-import os
 import sys
-from pathlib import Path
 
-import support
-from support import BINARY, IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
+from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
 
 MAX_RESULT_BYTES = 2 << 20
 
 
 def reproduce():
-    if "--sdk-0.2" in sys.argv:
-        support.BINARY = Path(os.environ["VATWORK_0_2_BINARY"])
-    module, support.BINARY = build_module("statement_reader"), BINARY
-    cluster = Cluster()
+    module, cluster = build_module("statement_reader"), Cluster()
     for name in ("escrow", "peer"):
         cluster.deploy_component(name, module)
     divisor = 10 if IS_CONTROL else 1

@@ -1,7 +1,7 @@
 # test: pass --vatwork-build
 # test: fail
 # known issue: Lost data and wrong answers
-# trigger: Plain Cargo built a module of the 0.1 or 0.2 SDK, or a dependency of any module, without `overflow-checks`
+# trigger: Plain Cargo built a dependency of a module without `overflow-checks`
 # effect: It is accepted, and [commits wrapped integers](journal/bugs/wrapping-modules.md).
 # avoid: Build it with `vatwork build`.
 """A module has `overflow-checks`, but its dependency has not. It must be refused, or not commit an overflow.

@@ -1,16 +1,11 @@
 # test: pass
 # test: pass --sequence
-# test: fail requires=release-0.2 --sdk-0.2
-# known issue: Hangs and crashes
-# trigger: A caller sends invalid arguments that exhaust the memory of a module of the 0.1 or 0.2 SDK with `on_trap =
-#   suspend`
-# effect: The component is [suspended](journal/bugs/invalid-arguments-suspend.md) for all callers although no method
-#   ran, and `resume` traps again.
-# avoid: Rebuild the module.
+# test: pass requires=release-0.2 --sdk-0.2
 """Invalid arguments below the size limit must be rejected with `InvalidArguments`, and must not stop the callee.
 
 The trigger is an unknown field with 600,000 elements in a tagged enum. With `--sequence` it is a mistyped element
-after 600,000 valid ones. The control has 1,000. With `--sdk-0.2` the module has that release's SDK.
+after 600,000 valid ones. The control has 1,000. With `--sdk-0.2` release 0.2 deploys the component with a
+module of its SDK, which must not run until it is rebuilt.
 """
 
 import os
@@ -18,15 +13,21 @@ import sys
 from pathlib import Path
 
 import support
-from support import BINARY, IS_CONTROL, Cluster, build_module, run_reproduction
+from support import BINARY, IS_CONTROL, Cluster, build_module, run_reproduction, start_old_cluster
 
 
 def reproduce():
+    module = build_module("strict_escrow")
     if "--sdk-0.2" in sys.argv:
         support.BINARY = Path(os.environ["VATWORK_0_2_BINARY"])
-    module, support.BINARY = build_module("strict_escrow"), BINARY
-    cluster = Cluster()
-    cluster.deploy_component("escrow", module)
+        old_module, support.BINARY = build_module("strict_escrow"), BINARY
+        cluster = start_old_cluster("VATWORK_0_2_BINARY", 3)
+        cluster.deploy_component("escrow", old_module)
+        cluster.convert_with_old_modules()
+        cluster.rebuild_component("escrow", module)
+    else:
+        cluster = Cluster()
+        cluster.deploy_component("escrow", module)
     token = cluster.run_command("token", "create", "client", "--root", "escrow").stdout.strip()
     elements = [0] * (1000 if IS_CONTROL else 600_000)
     method, arguments = "submit_order", {"order": {"type": "Buy", "quantity": 1, "extra": elements}}

@@ -16,8 +16,9 @@ from support import BINARY, IS_CONTROL, Cluster, build_module, refer_to, run_rep
 
 
 def reproduce():
+    module = build_module("pending_legs")
     support.BINARY = Path(os.environ["VATWORK_0_2_BINARY"])
-    module, cluster = build_module("pending_legs"), Cluster(6, shard_count=2, has_proxy=True)
+    cluster = Cluster(6, shard_count=2, has_proxy=True)
     for name, shard in (("contract", 1), ("buyer", 1), ("seller", 2)):
         cluster.deploy_component(name, module, shard)
     cluster.call_method("seller", "share_promise", contract=refer_to("contract"))

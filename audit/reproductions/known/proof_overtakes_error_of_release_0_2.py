@@ -15,10 +15,9 @@ from support import BINARY, IS_CONTROL, Cluster, build_module, refer_to, run_rep
 
 
 def reproduce():
-    first_binary, support.BINARY = support.BINARY, Path(os.environ["VATWORK_0_2_BINARY"])
     module = build_module("refused_claims")
-    if IS_CONTROL:
-        support.BINARY = first_binary
+    if not IS_CONTROL:
+        support.BINARY = Path(os.environ["VATWORK_0_2_BINARY"])
     cluster = Cluster(3, shard_count=2)
     for name, shard in (("contract", 1), ("escrow", 2)):
         cluster.deploy_component(name, module, shard)

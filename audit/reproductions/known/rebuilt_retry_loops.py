@@ -1,12 +1,9 @@
 # test: pass requires=release-0.1
-"""0.1 code that retries on `get_upgrade()` is rebuilt unchanged. One upgrade must not cause endless retries.
-
-The control keeps the waiter's 0.1 module.
-"""
+"""0.1 code that retries on `get_upgrade()` is rebuilt unchanged. One upgrade must not cause endless retries."""
 
 import time
 
-from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction
+from support import build_module, refer_to, run_reproduction, start_old_cluster
 
 from audit.builds import CommandError
 
@@ -18,14 +15,15 @@ def reproduce():
         rebuilt = build_module("retrier")
     except CommandError:
         return False, "the unchanged source no longer compiles"
-    cluster = Cluster(1)
+    cluster = start_old_cluster()
     for name in ("hub", "relay", "waiter"):
         cluster.deploy_component(name, previous)
-    if not IS_CONTROL:
-        cluster.query_json("upgrade", "waiter", rebuilt)
+    cluster.convert_with_old_modules()
+    for name in ("hub", "relay", "waiter"):
+        cluster.rebuild_component(name, rebuilt)
     cluster.call_method("relay", "subscribe_to_hub", hub=refer_to("hub"))
     cluster.call_method("waiter", "request_price", relay=refer_to("relay"))
-    cluster.query_json("upgrade", "hub", rebuilt)
+    cluster.query_json("upgrade", "hub", rebuilt, "--restart")
     attempt_counts = []
     for _ in range(3):
         time.sleep(4)

@@ -16,8 +16,9 @@ AMOUNT = 4711
 
 
 def reproduce() -> tuple[bool, str]:
+    module = build_module("failing_timer")
     support.BINARY = Path(os.environ["VATWORK_0_2_BINARY"])
-    module, cluster = build_module("failing_timer"), Cluster(3)
+    cluster = Cluster(3)
     cluster.deploy_component("escrow", module)
     cluster.call_method("escrow", "schedule_refund", amount=AMOUNT)
     assert wait_until(lambda: cluster.query_json("dead-letters", "escrow"), 20)

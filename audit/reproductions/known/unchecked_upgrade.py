@@ -1,48 +1,49 @@
 # test: pass requires=release-0.1
-# test: fail --swap
-# known issue: Lost data and wrong answers
-# trigger: Two tuple fields of one type are swapped
-# effect: Accepted, and misread. This is inherent: both versions declare the same type.
-# avoid: Use named fields.
+# test: pass --swap
 """An upgrade from a module of the 0.1 SDK changes a type. It must be refused, or keep every value.
 
-With `--swap`: two modules of the current SDK exchange two positional fields of one type.
-The control upgrades to the unchanged source.
+With `--swap`: two modules of the current SDK give two positional fields of one type opposite meanings. They declare
+the same type, so the pair must read as it was written. The control upgrades to the unchanged source.
 """
 
 import sys
 
-from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
+from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, start_old_cluster, wait_until
 
-# The features of both modules, whether the second has the 0.1 SDK too, the reading method and its expected result.
-CASES = [
-    ("key", "key,v2", False, "get_total", 70),
-    ("", "outcome", False, "get_limits", [9]),
-    ("", "nested", True, "get_cents", 500),
-]
-SWAP_CASES = [("", "swap", False, "get_price", 250)]
+# The features of both modules, the reading method and its expected result.
+CASES = [("key", "key,v2", "get_total", 70), ("", "outcome", "get_limits", [9]), ("", "nested", "get_cents", 500)]
 
 
-def reproduce():
-    is_swap = "--swap" in sys.argv
-    cluster, failures = Cluster(1), []
-    for first_features, feature, uses_previous_sdk, method, expected in SWAP_CASES if is_swap else CASES:
-        first = build_module("undeclared", first_features, uses_previous_sdk=not is_swap)
-        second = build_module(
-            "undeclared", first_features if IS_CONTROL else feature, uses_previous_sdk=uses_previous_sdk
-        )
-        desk, market = f"desk_{method}", f"market_{method}"
-        cluster.deploy_component(desk, first)
-        cluster.deploy_component(market, first)
+def check_swap():
+    first, second, cluster = build_module("undeclared"), build_module("undeclared", "swap"), Cluster(1)
+    cluster.deploy_component("desk", first)
+    written = cluster.call_method("desk", "get_pair")
+    cluster.query_json("upgrade", "desk", second)
+    pair = cluster.call_method("desk", "get_pair")
+    return pair != written or pair[0] == pair[1], f"{pair=}, {written=}"
+
+
+def check_old_modules():
+    cluster, failures = start_old_cluster(), []
+    for first_features, _, method, _ in CASES:
+        for role in ("desk", "market"):
+            module = build_module("undeclared", first_features, uses_previous_sdk=True)
+            cluster.deploy_component(f"{role}_{method}", module)
+    cluster.call_method("desk_get_limits", "request_quote", market=refer_to("market_get_limits"))
+    cluster.convert_with_old_modules()
+    for first_features, features, method, expected in CASES:
+        desk, unchanged = f"desk_{method}", build_module("undeclared", first_features)
+        second = unchanged if IS_CONTROL else build_module("undeclared", features)
+        print(features, result := cluster.run_command("upgrade", desk, second))
+        if result.exit_code != 0:
+            cluster.rebuild_component(desk, unchanged, "--allow-removed-methods")
         if method == "get_limits":
-            cluster.call_method(desk, "request_quote", market=refer_to(market))
-        print(feature, cluster.run_command("upgrade", desk, second))
-        if method == "get_limits":
-            cluster.call_method(market, "publish_quote")
+            cluster.rebuild_component(f"market_{method}", unchanged)
+            cluster.call_method(f"market_{method}", "publish_quote")
             wait_until(lambda: cluster.call_method(desk, method), 10)
         if (actual := cluster.call_method(desk, method)) != expected:
-            failures.append(f"{feature}: {method}={actual}, expected {expected}")
+            failures.append(f"{features}: {method}={actual}, expected {expected}")
     return failures, "; ".join(failures) or "every value reads as it was written"
 
 
-run_reproduction(reproduce)
+run_reproduction(check_swap if "--swap" in sys.argv else check_old_modules)

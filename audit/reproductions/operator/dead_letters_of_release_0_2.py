@@ -13,7 +13,7 @@ from support import BINARY, IS_CONTROL, Cluster, build_agent, create_root_refere
 
 def run_scenario():
     first_binary = BINARY if IS_CONTROL else Path(os.environ["VATWORK_0_2_BINARY"])
-    module, _ = build_agent(first_binary)
+    module, _ = build_agent(BINARY)
     cluster = Cluster(node_count=1, binary=first_binary)
     for name in ("contract", "bank"):
         cluster.query_json("deploy", name, module)

@@ -16,7 +16,7 @@ NAMES = [f"escrow-{index}" for index in range(4)]
 
 def run_scenario():
     first_binary = BINARY if IS_CONTROL else Path(os.environ["VATWORK_0_2_BINARY"])
-    first, second = build_agent(first_binary)
+    first, second = build_agent(BINARY)
     cluster = Cluster(node_count=1, shard_count=1, binary=first_binary)
     for name in NAMES:
         cluster.query_json("deploy", name, first)

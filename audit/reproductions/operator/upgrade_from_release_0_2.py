@@ -391,7 +391,7 @@ def check_counts(cluster):
 
 def run_scenario():
     steps = [argument for argument in sys.argv[1:] if not argument.startswith("--")] or ["stop-all", "downgrade"]
-    modules = build_agent(FIRST_BINARY)
+    modules = build_agent(BINARY)
     cluster = first_cluster = Cluster(node_count=5 if "--slow" in sys.argv else 3, binary=FIRST_BINARY)
     cluster.query_json("deploy", "ledger", modules[0], "--dedicated")
     start_rollouts(cluster, modules)

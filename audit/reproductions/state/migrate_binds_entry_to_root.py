@@ -24,6 +24,7 @@ def find_violations():
     with Cluster(1) as cluster:
         cluster.deploy("account", old)
         assert cluster.try_upgrade("account", new)
+        cluster.upgrade_nodes()
         if not IS_CONTROL:
             try:
                 print(cluster.run("migrate", "account").rstrip())

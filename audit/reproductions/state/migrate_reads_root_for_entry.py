@@ -14,6 +14,7 @@ def find_violations():
     with Cluster(1) as cluster:
         cluster.deploy("account", v1)
         assert cluster.try_upgrade("account", v2)
+        cluster.upgrade_nodes()
         if not IS_CONTROL:
             try:
                 print(cluster.run("migrate", "account").rstrip())

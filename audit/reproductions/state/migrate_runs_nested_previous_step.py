@@ -1,10 +1,4 @@
-# test: fail requires=release-0.1 --sdk-0.1
-# known issue: Lost data and wrong answers
-# trigger: `migrate` runs on a module of the 0.1 SDK in which two value types share a name, and only a `previous` type
-#   holds one of them
-# effect: It stores every entry [as that type converts it](journal/bugs/migration-by-previous-type.md), so 7 shares
-#   become 700.
-# avoid: Rebuild the module before `migrate`, or let it read each entry.
+# test: pass requires=release-0.1 --sdk-0.1
 """`vatwork migrate` must give each entry the value that its own type's step gives it, or fail.
 
 The trigger is `migrate` of a value type whose own `previous` type holds a collection of another type of its name.
@@ -20,6 +14,7 @@ def find_violations():
         cluster.deploy("ledger", v1)
         cluster.call("ledger", "open_account", amount=7)
         assert cluster.try_upgrade("ledger", v2)
+        cluster.upgrade_nodes()
         if not IS_CONTROL:
             try:
                 print(cluster.run("migrate", "ledger").rstrip())

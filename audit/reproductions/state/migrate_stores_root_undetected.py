@@ -1,6 +1,6 @@
 # test: pass requires=release-0.2 --sdk-0.2
 # test: pass requires=release-0.2 --sdk-0.2 --step
-"""`vatwork migrate` must fail if a module of the 0.2 SDK stores the root instead of the migrating object.
+"""`vatwork migrate` must not store the root instead of the migrating object.
 
 The trigger is `migrate` of an object that already refers to the root. With `--step` a step drops that reference.
 The control migrates by reading. With `--sdk-0.2` the modules are from that SDK.
@@ -8,7 +8,7 @@ The control migrates by reading. With `--sdk-0.2` the modules are from that SDK.
 
 import sys
 
-from harness import IS_CONTROL, USES_SDK_0_2, Cluster, CommandError, build_with_selected_sdk, run_reproduction
+from harness import IS_CONTROL, Cluster, build_with_selected_sdk, run_reproduction
 
 
 def find_violations():
@@ -17,12 +17,9 @@ def find_violations():
     with Cluster(1) as cluster:
         cluster.deploy("account", old)
         assert cluster.try_upgrade("account", new)
+        cluster.upgrade_nodes()
         if not IS_CONTROL:
-            try:
-                print(cluster.run("migrate", "account").rstrip())
-            except CommandError as error:
-                print(f"migrate reports a failure: {error}")
-                assert USES_SDK_0_2 and "rebuild the module" in str(error)
+            print(cluster.run("migrate", "account").rstrip())
         return [] if cluster.call("account", "is_subaccount_own_payer") else ["the subaccount's payer is the root"]
 
 

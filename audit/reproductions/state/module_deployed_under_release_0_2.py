@@ -1,15 +1,10 @@
 # test: pass requires=release-0.2
 # test: pass requires=release-0.2 --wrapping-default
-# test: fail requires=release-0.2 --wrapping
-# known issue: Hangs and crashes
-# trigger: Nodes of release 0.2 deployed a module of the 0.3 SDK that was built without `overflow-checks`
-# effect: After the nodes' upgrade its component is [suspended](journal/bugs/modules-deployed-under-0-2.md), and calls
-#   wait.
-# avoid: Upgrade it to a module from `vatwork build`.
+# test: pass requires=release-0.2 --wrapping
 """Modules of the current SDK are deployed on nodes of release 0.2, which are then upgraded.
 
 An idle record must keep its default in the next upgrade. The control starts with the current binary.
-With `--wrapping`: a module without overflow checks must still answer, or reject, a call. The control has the checks.
+With `--wrapping`: a module without overflow checks is suspended, and answers its queued call after an upgrade.
 With `--wrapping-default`: an idle record must keep its default when such a module is replaced. The control is the same.
 """
 
@@ -18,10 +13,11 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import harness
-from harness import BINARY, IS_CONTROL, Cluster, CommandError, build_module, run_command, run_reproduction
+from harness import BINARY, IS_CONTROL, Cluster, build_module, run_command, run_reproduction
 
 SOURCE_NAME = "clock_default_disables_check.rs"
 
@@ -43,18 +39,20 @@ def upgrade_nodes(cluster):
 
 
 def find_unanswered_call():
+    rebuilt = build_module(SOURCE_NAME, "")
     with tempfile.TemporaryDirectory() as directory:
         module = build_wrapping_module(directory)
         harness.BINARY = os.environ["VATWORK_0_2_BINARY"]
         with Cluster(1) as cluster:
             cluster.deploy("ledger", module)
             upgrade_nodes(cluster)
-            try:
-                cluster.call("ledger", "get_account", "--timeout", 20)
-            except CommandError as error:
-                print(cluster.run("cluster", "status"), cluster.run("inspect", "ledger"))
-                return ["the call has no answer after timeout_s=20"] if "no answer" in str(error) else []
-    return []
+            cluster.call("ledger", "open_account", "--one-way")
+            deadline_s = time.monotonic() + 60
+            while not IS_CONTROL and "without overflow checks" not in cluster.run("inspect", "ledger"):
+                assert time.monotonic() < deadline_s, "the component is not suspended"
+                time.sleep(0.2)
+            assert cluster.try_upgrade("ledger", rebuilt)
+            return [] if cluster.call("ledger", "get_account") else ["the queued call has opened no account"]
 
 
 def find_changed_default():

@@ -13,6 +13,7 @@ def find_violations():
     with Cluster(1) as cluster:
         cluster.deploy("book", v1)
         assert cluster.try_upgrade("book", v2)
+        cluster.upgrade_nodes()
         try:
             print(cluster.run("migrate", "book").rstrip())
         except CommandError as error:

@@ -1,27 +1,25 @@
-# test: pass requires=release-0.2
-# test: pass --current-sdk
-"""A component of the 0.2 SDK whose default function panics must accept the fix, because `migrate` cannot succeed.
+# test: pass requires=release-0.2 --sdk-0.2
+# test: pass
+"""A component whose default function panics must accept the fix, because `migrate` cannot succeed.
 
-In the control no record lacks the field. `--current-sdk` builds the modules with the current SDK.
+In the control no record lacks the field. With `--sdk-0.2` that release runs everything before the fix.
 """
 
-import os
-import sys
+from harness import IS_CONTROL, Cluster, CommandError, build_module, build_with_selected_sdk, run_reproduction
 
-import harness
-from harness import BINARY, IS_CONTROL, Cluster, CommandError, build_module, run_reproduction
+SOURCE_NAME = "panicking_default_blocks_upgrade.rs"
 
 
 def find_violations():
-    harness.BINARY = BINARY if "--current-sdk" in sys.argv else os.environ["VATWORK_0_2_BINARY"]
-    v1, v2, v3 = (build_module("panicking_default_blocks_upgrade.rs", version) for version in ("v1", "v2", "v3"))
-    harness.BINARY = BINARY
+    v1, v2 = (build_with_selected_sdk(SOURCE_NAME, version) for version in ("v1", "v2"))
+    v3 = build_module(SOURCE_NAME, "v3")
     with Cluster(1) as cluster:
         cluster.deploy("ledger", v1)
         if not IS_CONTROL:
             cluster.call("ledger", "open_account", id=1)
         assert cluster.try_upgrade("ledger", v2)
         cluster.call("ledger", "open_account", id=2)
+        cluster.upgrade_nodes(rebuilds_modules=False)
         try:
             cluster.run("migrate", "ledger")
         except CommandError as error:

@@ -1,23 +1,20 @@
-# test: pass requires=release-0.2
+# test: pass requires=release-0.2 --sdk-0.2
 """A component of the 0.2 SDK that a trap suspended must accept a fix that changes no type or default.
 
 An idle record lacks a field with a default function. Requiring `vatwork migrate` is correct only if that works.
 The control migrates before the trap.
 """
 
-import os
 import time
 
-import harness
-from harness import BINARY, IS_CONTROL, Cluster, CommandError, build_module, run_reproduction
+from harness import IS_CONTROL, Cluster, CommandError, build_module, build_with_selected_sdk, run_reproduction
 
 SOURCE = "suspended_default_blocks_upgrade.rs"
 
 
 def find_violations():
-    harness.BINARY = os.environ["VATWORK_0_2_BINARY"]
-    v1, v2, v3 = (build_module(SOURCE, version) for version in ("v1", "v2", "v3"))
-    harness.BINARY = BINARY
+    v1, v2 = (build_with_selected_sdk(SOURCE, version) for version in ("v1", "v2"))
+    v3 = build_module(SOURCE, "v3")
     with Cluster(1) as cluster:
         cluster.deploy("ledger", v1)
         cluster.call("ledger", "open_account", id=1)
@@ -30,14 +27,14 @@ def find_violations():
         while "suspended" not in cluster.run("list"):
             assert time.monotonic() < deadline
             time.sleep(0.1)
+        cluster.upgrade_nodes(rebuilds_modules=False)
         if not cluster.try_upgrade("ledger", v3):
             try:
                 print(cluster.run("migrate", "ledger", "--timeout", "15"))
             except CommandError as error:
                 print(f"migrate failed: {error}")
             if not cluster.try_upgrade("ledger", v3, "--allow-removed-methods"):
-                is_rolled_back = cluster.try_upgrade("ledger", v1, "--allow-removed-methods")
-                return [f"the fix is refused before and after `migrate`; {is_rolled_back=}"]
+                return ["the fix is refused before and after `migrate`"]
         assert cluster.call("ledger", "count_settlements") == 1
     return []
 

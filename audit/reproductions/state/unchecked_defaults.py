@@ -6,24 +6,21 @@
 The argument is `--collection`, `--clock` or `--sdk-0.2`. The control runs `vatwork migrate` first.
 """
 
-import os
 import sys
 
-import harness
-from harness import BINARY, IS_CONTROL, Cluster, build_module, run_reproduction
+from harness import IS_CONTROL, Cluster, build_module, build_with_selected_sdk, run_reproduction
 
 FEATURE_SUFFIX = {"--collection": ",v4", "--clock": ",v5", "--sdk-0.2": ""}[sys.argv[1]]
 
 
 def find_violations():
-    harness.BINARY = BINARY if FEATURE_SUFFIX else os.environ["VATWORK_0_2_BINARY"]
-    v1, v2 = (build_module("unchecked_defaults.rs", version + FEATURE_SUFFIX) for version in ("v1", "v2"))
-    harness.BINARY = BINARY
+    v1, v2 = (build_with_selected_sdk("unchecked_defaults.rs", version + FEATURE_SUFFIX) for version in ("v1", "v2"))
     v3 = build_module("unchecked_defaults.rs", "v3" + FEATURE_SUFFIX)
     with Cluster(1) as cluster:
         cluster.deploy("ledger", v1)
         cluster.call("ledger", "open_account")
         assert cluster.try_upgrade("ledger", v2)
+        cluster.upgrade_nodes()
         if IS_CONTROL:
             cluster.run("migrate", "ledger")
         assert cluster.try_upgrade("ledger", v3) or not IS_CONTROL

@@ -21,6 +21,11 @@ pub fn read_module(path: &Path) -> Result<(Vec<u8>, Manifest)> {
     vatwork_engine::check_address_space(1)?;
     let manifest = vatwork_engine::describe_module(&wasm)
         .with_context(|| format!("{path:?} is not a valid Wasm component"))?;
+    ensure!(
+        manifest.layouts.is_some(),
+        "{path:?} declares no layouts, so no upgrade to it could be checked: let vatwork_describe \
+         write `Layouts` after its `Manifest`"
+    );
     Ok((wasm, manifest))
 }
 

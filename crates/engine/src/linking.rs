@@ -11,7 +11,7 @@ use vatwork_abi::{Manifest, ModuleHash, limits::MAX_MODULE_BYTES};
 use vatwork_types::{
     engine::{Execution, ExecutionLimits, ExecutionStatus, SyscallFlow, SyscallHandler},
     hash_module,
-    manifest::decode_manifest,
+    manifest::{decode_manifest, describe_old_module, is_of_old_sdk},
 };
 use wasmtime::{InstancePre, Linker, Result, bail};
 
@@ -157,6 +157,9 @@ fn read_manifest(module: &LinkedModule) -> Result<Manifest> {
         Ok(output) => decode_manifest(&output).map_err(wasmtime::Error::msg)?,
         Err(message) => bail!("vatwork_describe trapped: {message}"),
     };
+    if is_of_old_sdk(&manifest, manifest.layouts.as_ref()) {
+        bail!(describe_old_module(module.hash));
+    }
     if let Some(layouts) = &mut manifest.layouts {
         defaults.declare_values(layouts);
     }

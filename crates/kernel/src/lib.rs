@@ -56,5 +56,6 @@ pub use kernel::Kernel;
 pub use lifecycle::module_rows::{
     ModuleWrite, parse_module_write, read_stored_module, visit_stored_modules,
 };
+pub use lifecycle::obsolete::list_obsolete_components;
 pub use replacement::{LossReport, ReplacementPlan, plan_replacements};
 pub use storage::{CacheUsage, conversions::SHARD_FORMAT};

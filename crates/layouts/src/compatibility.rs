@@ -8,6 +8,7 @@ use crate::{
     Budget, TooComplex,
     comparison::{Difference, Effect, UNKNOWN_DEFAULT_HINT, Usage, compare_types},
     description::ModuleDescription,
+    hidden_types::list_hidden_type_problems,
     records::{
         RecordCheck, RecordLayouts, compare_records, describe_misplaceable_field,
         describe_record_difference, list_record_problems, retain_breaks_of_equal_text,
@@ -38,6 +39,11 @@ struct InterfaceChange {
 /// changes a stored value.
 pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, RecordLayouts)> {
     let RecordCheck { running: old, new, budget, .. } = *check;
+    if !new.has_declared_layouts() {
+        let problems = vec!["the new module declares no layouts: rebuild it with them".to_owned()];
+        let layouts = RecordLayouts { stamps: check.stamps.clone(), extended: Default::default() };
+        return Ok((Verdict { problems, ..Verdict::default() }, layouts));
+    }
     let (layouts, problems, warnings) = check.check_live_records()?;
     let mut verdict = Verdict { problems, warnings, changes: Vec::new() };
     let (old_root, new_root) = (&old.manifest.root_kind, &new.manifest.root_kind);
@@ -76,6 +82,11 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, RecordLayouts)> {
         }
     }
     if verdict.problems.is_empty() {
+        verdict.problems = list_hidden_type_problems(check, !verdict.changes.is_empty())?;
+    }
+    if old.is_of_old_sdk() || !old.has_declared_layouts() {
+        verdict.warnings.push("irreversible: no upgrade to the previous module is accepted".into());
+    } else if verdict.problems.is_empty() {
         for owner in changed_owners {
             verdict.warn_of_irreversible_records(owner, check)?;
         }

@@ -14,6 +14,7 @@ use vatwork_abi::{
         CollectionType, Field, FieldDefault, Layouts, NamedType, RecordLayout, Type, TypeIndex,
     },
 };
+use vatwork_types::manifest::is_of_old_sdk;
 
 use super::{Budget, TooComplex, inference::infer_layouts, paths::collect_movable_types};
 
@@ -139,6 +140,10 @@ impl ModuleDescription {
 
     pub fn has_declared_layouts(&self) -> bool {
         self.layouts.is_declared
+    }
+
+    pub fn is_of_old_sdk(&self) -> bool {
+        is_of_old_sdk(&self.manifest, Some(self.get_layouts()))
     }
 
     pub fn get_layouts(&self) -> &Layouts {

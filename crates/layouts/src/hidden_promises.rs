@@ -47,7 +47,6 @@ pub fn find_hidden_promise_change(
 ) -> Result<Option<String>, TooComplex> {
     let is_applicable = matches!(owner, SchemaOwner::Entry(_))
         && writer.has_declared_layouts()
-        && new.has_declared_layouts()
         && (has_hidden_promise(owner, writer, budget)? || has_hidden_promise(owner, new, budget)?);
     if !is_applicable {
         return Ok(None);

@@ -1,5 +1,5 @@
 //! Checks the live records whose types a module without layouts hides in part: the values that it
-//! awaits, the Rust names of its keys' variants, and the versions of its nested types.
+//! awaits, and the Rust names of its keys' variants.
 //!
 //! A change to one of those cannot be told from a rebuild of the same source. So the upgrade is
 //! refused, unless it changes nothing visible and the requester confirms the rest.
@@ -13,8 +13,7 @@ use vatwork_abi::{
 
 use super::{
     Budget, TooComplex,
-    author_code::RETRY_HANDLER,
-    description::{ModuleDescription, ReaderKind},
+    description::ModuleDescription,
     paths::collect_stored_types,
     records::{RecordCheck, compare_records, describe_record_difference},
     stored_keys::{KeyMatch, has_enum, match_key},
@@ -29,83 +28,37 @@ const CONFIRMATION_HINT: &str = "upgrade to the unchanged types with --allow-rem
 /// The SDK's own type, which no author can change.
 const SPAWN_RESULT: &str = "Spawned";
 
-pub struct UpgradeFacts {
-    /// Whether the component has run the new module before.
-    pub has_run: bool,
-    /// Whether the manifests differ.
-    pub has_changes: bool,
-    /// Whether any handler awaits a promise, and not only a timer.
-    pub has_watchers: bool,
-}
-
-/// Why the new module of `check` is refused.
-pub fn list_hidden_type_problems(
-    check: &RecordCheck,
-    UpgradeFacts { has_run, has_changes, has_watchers }: UpgradeFacts,
-) -> Result<Vec<String>> {
+/// Why the new module of `check` is refused. `has_changes` says whether the manifests differ.
+pub fn list_hidden_type_problems(check: &RecordCheck, has_changes: bool) -> Result<Vec<String>> {
     let RecordCheck { running, new, budget, .. } = *check;
     let is_confirmed = check.allows_broken_callers && !has_changes;
-    let is_of_rust_sdk = new.find_schema(&SchemaOwner::Handler(RETRY_HANDLER.into())).is_some();
     let mut problems = Vec::new();
     for (schema, stamp, count) in check.stamps.iter_live_stamps(check.counts) {
         let owner = &check.schemas[schema.0];
         let Some(reader) = new.find_reader(owner, stamp.version, budget)? else { continue };
-        for writer in stamp.modules.iter().map(|hash| &*check.modules[hash]) {
-            let Some(written) = writer.find_reader(owner, stamp.version, budget)? else { continue };
-            let mut causes = Vec::new();
-            let awaiting = match [writer, running, new].map(ModuleDescription::has_declared_layouts)
-            {
-                _ if new.hash == running.hash => None,
-                [false, false, true] => Some((new, reader.body)),
-                [true, _, false] => Some((writer, written.body)),
-                // The running module has been trusted with the awaited values.
-                [false, true, true] => {
-                    causes.extend(list_awaited_value_breaks(owner, check)?);
-                    None
-                }
-                _ => None,
-            };
-            if let Some((module, body)) = awaiting.filter(|_| !is_confirmed)
-                && awaits_named_type(owner, module, body, budget)?
-            {
-                causes.push(format!(
-                    "a module without layouts does not show the types of the values that they await: \
-                     wait until none is live, or {CONFIRMATION_HINT}"
-                ));
-            }
-            let hides_types = !new.has_declared_layouts() && new.hash != running.hash;
-            // An earlier module may await other types than `writer`, which only its layouts can rule out.
-            let are_outcomes_checked = has_run && writer.has_declared_layouts();
-            let hidden_part = match owner {
-                _ if !hides_types || is_confirmed => None,
-                SchemaOwner::Handler(name)
-                    if has_watchers
-                        && !are_outcomes_checked
-                        && is_of_rust_sdk
-                        && name != RETRY_HANDLER =>
-                {
-                    Some("which outcomes the handler takes")
-                }
-                _ => (!has_run
-                    && reader.kind == ReaderKind::Current
-                    && holds_named_type(new, reader.body, budget)?)
-                .then_some("whether a nested type has a migration step, which would not run"),
-            };
-            causes.extend(hidden_part.map(|part| {
-                format!(
-                    "the new module does not show {part}: rebuild it with the current SDK, or \
-                     {CONFIRMATION_HINT}"
-                )
-            }));
-            problems.extend(causes.into_iter().map(|cause| {
-                format!(
-                    "{owner} has live record_count={count} of schema version={}: {cause}",
-                    stamp.version
-                )
-            }));
+        let mut writers = stamp.modules.iter().map(|hash| &check.modules[hash]);
+        if new.hash == running.hash || writers.all(|writer| writer.has_declared_layouts()) {
+            continue;
         }
+        let causes = if running.has_declared_layouts() {
+            // The running module has been trusted with the awaited values.
+            list_awaited_value_breaks(owner, check)?
+        } else if !is_confirmed && awaits_named_type(owner, new, reader.body, budget)? {
+            vec![format!(
+                "a module without layouts does not show the types of the values that they await: \
+                 {CONFIRMATION_HINT}"
+            )]
+        } else {
+            Vec::new()
+        };
+        problems.extend(causes.into_iter().map(|cause| {
+            format!(
+                "{owner} has live record_count={count} of schema version={}: {cause}",
+                stamp.version
+            )
+        }));
     }
-    if new.has_declared_layouts() && !running.has_declared_layouts() {
+    if !running.has_declared_layouts() {
         problems.extend(find_unreadable_key(check, is_confirmed)?);
     }
     problems.dedup();

@@ -10,25 +10,20 @@
 //! | [`stamps`] | Which modules' layouts each stored record has. |
 //! | [`records`] | Whether a module reads every live record. |
 //! | `readers` | Whether it reads them as the running module does. |
-//! | [`shared_entries`] | The types that share an entry schema, and may read its records differently. |
+//! | `shared_entries` | The types that share an entry schema, and may read its records differently. |
 //! | `kept_fields` | The layout of a record that a module rewrites with fields that it does not declare. |
 //! | `hidden_promises` | The check of stored promises whose types a module does not declare. |
-//! | [`hidden_types`], `stored_keys` | The checks of the types that a module without layouts hides. |
-//! | [`undeclared`] | The checks of a new module that declares no layouts. |
-//! | [`author_code`] | Whether decoding a record runs an author's step or default. |
-//! | [`clock_defaults`] | The defaults that a module of an earlier SDK would compute again in each read. |
+//! | `hidden_types`, `stored_keys` | The checks of the types that a module without layouts hides. |
 //! | [`sample`] | The stored records that a check has read. |
 //! | [`values`] | The parts of a decoded record. |
 //! | [`unknown_fields`] | Keeps the fields that the running module neither knows nor carries. |
 
-pub mod author_code;
-pub mod clock_defaults;
 pub mod comparison;
 pub mod compatibility;
 mod defaults;
 pub mod description;
 mod hidden_promises;
-pub mod hidden_types;
+mod hidden_types;
 mod inference;
 mod kept_fields;
 mod members;
@@ -36,12 +31,11 @@ mod paths;
 mod readers;
 pub mod records;
 pub mod sample;
-pub mod shared_entries;
+mod shared_entries;
 pub mod stamps;
 mod stored_keys;
 #[cfg(test)]
 mod test_support;
-pub mod undeclared;
 pub mod unknown_fields;
 pub mod values;
 

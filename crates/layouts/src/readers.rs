@@ -16,7 +16,7 @@ use super::{
     Budget, TooComplex,
     comparison::UNKNOWN_DEFAULT_HINT,
     defaults::{DefaultChange, compare_defaults},
-    description::{ModuleDescription, ReaderKind},
+    description::ModuleDescription,
     members::MemberIndex,
     records::RecordCheck,
     shared_entries::list_other_entry_types,
@@ -73,7 +73,6 @@ pub fn list_changed_readings(
     let list_value_types = |module: &ModuleDescription| -> Result<Vec<TypeIndex>> {
         let mut types = Vec::from_iter(module.find_record(owner).map(|(_, layout)| layout.value));
         if let SchemaOwner::Entry(name) = owner
-            && module.has_declared_layouts()
             && running.hash != new.hash
         {
             types.extend(list_other_entry_types(
@@ -132,9 +131,7 @@ fn compare_readers(
         running.find_reader_of_type(owner, running_type, schema.version, budget)?,
         new.find_reader_of_type(owner, new_type, schema.version, budget)?,
     ) {
-        (Some(written), Some(running), Some(new)) if new.kind != ReaderKind::Undeclared => {
-            [written, running, new]
-        }
+        (Some(written), Some(running), Some(new)) => [written, running, new],
         _ => return Ok(Vec::new()),
     };
     let mut discards = Discards::default();

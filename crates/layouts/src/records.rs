@@ -8,7 +8,10 @@ use std::{
     rc::Rc,
 };
 
-use vatwork_abi::{Durability, ModuleHash, SchemaOwner, layout::HandlerInputLayout};
+use vatwork_abi::{
+    Durability, ModuleHash, SchemaOwner,
+    layout::{HandlerInputLayout, Type},
+};
 
 use self::rollbacks::MergedFields;
 pub use self::rollbacks::describe_misplaceable_field;
@@ -29,7 +32,7 @@ use crate::SchemaIndex;
 
 type Result<T = ()> = std::result::Result<T, TooComplex>;
 
-/// A module without declared layouts may write this many versions below its own.
+/// A module that declares no type for a record may write this many versions below its own.
 const MAX_WRITABLE_OLD_VERSION_COUNT: usize = 16;
 
 /// The modules that a component's stamps name.
@@ -285,14 +288,6 @@ impl RecordCheck<'_> {
             verdict.problems.push(problem);
             return Ok(updated);
         }
-        let reader = self.new.find_reader(owner, stamp.version, self.budget)?;
-        if reader.is_some_and(|reader| reader.kind == ReaderKind::Undeclared) {
-            verdict.warnings.push(format!(
-                "unchecked: the new module declares no layouts, so only its decoding of sample records \
-                 shows how it reads schema version={} of {owner}; rebuild it with the current SDK",
-                stamp.version
-            ));
-        }
         for hash in &stamp.modules {
             let writer = &self.modules[hash];
             let Some(mut differences) = compare_records(owner, writer, self.new, self.budget)?
@@ -311,12 +306,7 @@ impl RecordCheck<'_> {
                     effect => is_live || !effect.is_breaking(),
                 }
             });
-            let are_outcomes_known =
-                writer.has_declared_layouts() && self.new.has_declared_layouts();
-            if matches!(owner, SchemaOwner::Handler(_))
-                && !are_outcomes_known
-                && *hash != self.new.hash
-            {
+            if matches!(owner, SchemaOwner::Handler(_)) && !writer.has_declared_layouts() {
                 verdict.warnings.push(format!(
                     "unchecked: a module declares no layouts, so it is unknown whether {owner} takes \
                      the outcomes that its pending watchers await"
@@ -391,8 +381,7 @@ impl RecordCheck<'_> {
             causes.extend(self.find_replaced_field(owner, writer, &differences)?);
             causes.extend(self.find_ambiguous_encoding(owner, writer, &differences)?);
             let is_superseded = self.is_equivalent(owner, writer, &differences)
-                && (self.new.has_declared_layouts() || !writer.has_declared_layouts())
-                && !self.removes_receiver(owner, writer)?;
+                && !self.may_remove_receiver(owner, writer)?;
             updated.modules.push(if is_superseded { self.new.hash } else { *hash });
             all_differences.push((&**writer, differences));
         }
@@ -423,7 +412,6 @@ impl RecordCheck<'_> {
         let Self { running, new, budget, .. } = *self;
         let is_applicable = differences.iter().any(Difference::breaks_awaited_value)
             && running.has_declared_layouts()
-            && new.has_declared_layouts()
             && compare_records(owner, running, new, budget)?.is_some_and(|changes| {
                 changes.iter().all(|change| change.effect == Effect::UnknownDefault)
             });
@@ -480,10 +468,9 @@ impl RecordCheck<'_> {
         };
         // Some records have been through the running module's step, so the others need it too.
         let running_reader = self.running.find_reader(owner, version, self.budget)?;
-        let skips_step = reader.kind != ReaderKind::Undeclared
-            && running_reader.is_some_and(|running| {
-                running.kind == ReaderKind::Previous && running.version < reader.version
-            });
+        let skips_step = running_reader.is_some_and(|running| {
+            running.kind == ReaderKind::Previous && running.version < reader.version
+        });
         Ok(skips_step.then(|| {
             format!(
                 "{owner} has live record_count={count} of schema version={version}, which the \
@@ -550,7 +537,7 @@ impl RecordCheck<'_> {
         let is_transient = (self.new.find_kind(owner))
             .is_some_and(|(kind, _)| kind.durability == Durability::Transient);
         let mut extend_layouts = |fields: &KeptFields| -> Result<Vec<ModuleHash>> {
-            if is_transient || !self.new.has_declared_layouts() {
+            if is_transient {
                 return Ok(Vec::new());
             }
             let layouts = fields.extend_layouts(owner, self.new, self.modules, self.budget)?;
@@ -565,9 +552,11 @@ impl RecordCheck<'_> {
             let merged = [&extend_layouts(&merged.fields)?[..], &merged.modules, &modules].concat();
             merged_number = Some(stamps.intern_stamp(schema.version, merged, true));
         }
+        let reader = self.new.find_reader(owner, schema.version, self.budget)?;
+        let is_untyped = !self.new.has_declared_layouts()
+            || reader.is_some_and(|reader| matches!(self.new.get_type(reader.body), Type::Scalar(name) if name == Type::ANY_VALUE));
         // Nothing is known of such a record's layout.
-        let old_version_count =
-            if self.new.has_declared_layouts() { 0 } else { MAX_WRITABLE_OLD_VERSION_COUNT };
+        let old_version_count = if is_untyped { MAX_WRITABLE_OLD_VERSION_COUNT } else { 0 };
         for version in (schema.oldest_version..schema.version).rev().take(old_version_count) {
             self.budget.add_steps(stamps.stamps.len())?;
             stamps.intern_stamp(version, Vec::new(), false);

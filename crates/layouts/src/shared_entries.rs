@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, mem::discriminant};
 
 use vatwork_abi::{
-    Manifest, SchemaOwner,
+    Manifest,
     layout::{Layouts, Type, TypeIndex},
 };
 
@@ -46,54 +46,6 @@ pub fn list_other_entry_types(
         }
     }
     Ok(others)
-}
-
-/// Whether a module without layouts may have several types for the entry schema `name`: its type names
-/// have several handles of that schema, or one inside an entry schema that may have several types.
-pub fn has_several_handles(
-    manifest: &Manifest,
-    name: &str,
-    budget: &Budget,
-) -> Result<bool, TooComplex> {
-    let mut name = name.to_owned();
-    for _ in &manifest.entry_schemas {
-        let mut holders = Vec::new();
-        for (owner, schema) in manifest.iter_schemas() {
-            for text in schema.fields.iter().map(|field| &field.type_name) {
-                budget.add_text(text)?;
-                holders.extend((0..count_handles(text, &name).min(2)).map(|_| owner.clone()));
-            }
-        }
-        match &holders[..] {
-            [SchemaOwner::Entry(holder)] => name = holder.clone(),
-            _ => return Ok(holders.len() > 1),
-        }
-    }
-    Ok(true)
-}
-
-/// The number of handles of the entry schema `name` in `type_name`. It omits a handle inside another
-/// handle's value type, which the outer handle's entry schema lists again.
-fn count_handles(type_name: &str, name: &str) -> usize {
-    let (mut handle_count, mut depth, mut arguments_start) = (0, 0_usize, 0);
-    for (index, bracket) in type_name.match_indices(['<', '>']) {
-        match (bracket, depth) {
-            ("<", 0) => {
-                let mut words = type_name[..index].rsplit(|next: char| !next.is_alphanumeric());
-                if let Some("Map" | "TransientMap" | "Queue" | "TransientQueue") = words.next() {
-                    (depth, arguments_start) = (1, index + 1);
-                }
-            }
-            ("<", _) => depth += 1,
-            (_, 1) => {
-                let prefix = type_name[arguments_start..index].strip_suffix(name);
-                let has_name = prefix.is_some_and(|key| key.is_empty() || key.ends_with(", "));
-                (handle_count, depth) = (handle_count + usize::from(has_name), 0);
-            }
-            _ => depth = depth.saturating_sub(1),
-        }
-    }
-    handle_count
 }
 
 /// Whether the types can share an entry schema, and have separate migration steps or defaults.

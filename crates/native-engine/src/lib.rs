@@ -10,7 +10,11 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
-use vatwork_abi::{codec::*, *};
+use vatwork_abi::{
+    codec::*,
+    layout::{Layouts, MethodLayout, NamedType, RecordLayout, Type},
+    *,
+};
 use vatwork_types::{engine::*, hash_module};
 
 /// What every execution uses.
@@ -189,11 +193,14 @@ impl NativeEngine {
         }
     }
 
+    /// A `manifest` without layouts gets those of [`create_untyped_layouts`].
     pub fn register_module(
         &self,
-        manifest: Manifest,
+        mut manifest: Manifest,
         program: impl Fn(&mut Guest, Event) -> GuestResult + 'static,
     ) -> ModuleHash {
+        manifest.layouts =
+            manifest.layouts.take().or_else(|| Some(create_untyped_layouts(&manifest)));
         let mut registered = self.registered.borrow_mut();
         let mut wasm = format!("module {}", registered.len()).into_bytes();
         wasm.resize(wasm.len().max(self.min_module_bytes.get()), 0);
@@ -256,6 +263,22 @@ pub fn from_value<T: DeserializeOwned>(value: &Value) -> T {
 
 pub fn to_record(data: impl Serialize) -> Record {
     Record { schema_version: 1, value: to_value(data) }
+}
+
+/// Declares that every record and message of `manifest` may hold any value.
+fn create_untyped_layouts(manifest: &Manifest) -> Layouts {
+    let mut layouts = Layouts::default();
+    let body = layouts.add_type(Type::Scalar(Type::ANY_VALUE.into()));
+    for (_, Schema { name, version, oldest_version, .. }) in manifest.iter_schemas() {
+        let (name, version, compatible_since) = (name.clone(), *version, *oldest_version);
+        let named = NamedType { name, version, compatible_since, previous: None, body };
+        let value = layouts.add_type(Type::Named(named));
+        layouts.records.push(RecordLayout { value, input: None });
+    }
+    layouts.add_receivers(manifest.handlers.iter().map(|_| false));
+    let method = MethodLayout { parameters: body, result: body, error: None };
+    layouts.methods = manifest.kinds.iter().map(|kind| vec![method; kind.methods.len()]).collect();
+    layouts
 }
 
 /// The kinds `root`, `durable` and `transient` with the same `methods`, and the entry schema `entry`.

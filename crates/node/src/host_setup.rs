@@ -13,7 +13,7 @@ use crate::{
     clock::{Clock, read_idle_time, read_slice_clock, read_thread_cpu_time},
     markers::Markers,
     peer::read_packet_cost,
-    store::{Store, StorePart},
+    store::{Store, StorePart, check_old_modules},
     threads::{
         event::{Event, EventSender},
         worker::{WorkerThread, read_worker_cpu_time},
@@ -31,6 +31,9 @@ pub(crate) fn start_host(
 ) -> Result<(Host, Vec<WorkerThread>, Store)> {
     let modules = ModuleCache::new(CompileMode::Background).with_code_cache(code_cache);
     let engine = Rc::new(WasmtimeEngine::new(modules.clone()));
+    if !config.suspend_old_modules {
+        check_old_modules(&config.data_dir, get_state_options(config))?;
+    }
     // Each repetition has removed one part of the store.
     let (host, host_config, store) = loop {
         let store = Store::open(

@@ -13,6 +13,7 @@
 //! ```
 
 mod findings;
+mod old_modules;
 mod replacement;
 mod scrub;
 
@@ -33,6 +34,7 @@ use vatwork_storage::{
 };
 use vatwork_types::{NodeId, ShardId, format::FormatVersion};
 
+pub(crate) use self::old_modules::check_old_modules;
 use self::replacement::{Salvage, build_successor, install_successor, list_preserved_stores};
 pub(crate) use self::scrub::Scrubber;
 use crate::ClusterId;

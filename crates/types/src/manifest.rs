@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use vatwork_abi::{
-    Durability, Manifest, Schema,
+    Durability, Manifest, ModuleHash, Schema,
     layout::{EnumType, Layouts, NamedType, Tagging, Type, TypeIndex},
     limits::{MAX_IDENTIFIER_BYTES, MAX_NESTING_DEPTH},
 };
@@ -33,6 +33,23 @@ pub fn decode_manifest(encoded: &[u8]) -> Result<Manifest> {
             Err(format!("root_kind={:?} is not a durable kind of the manifest", manifest.root_kind))
         }
     }
+}
+
+/// Every module of the Rust SDK has this handler.
+const RETRY_HANDLER: &str = "vatwork.retry_on_upgrade";
+
+/// Whether the Rust SDK of release 0.1 or 0.2 built the module of `manifest` and `layouts`.
+pub fn is_of_old_sdk(manifest: &Manifest, layouts: Option<&Layouts>) -> bool {
+    layouts.and_then(Layouts::find_receivers).is_none()
+        && manifest.handlers.iter().any(|handler| handler.name == RETRY_HANDLER)
+}
+
+/// Why `module`, for which [`is_of_old_sdk`] holds, does not run.
+pub fn describe_old_module(module: ModuleHash) -> String {
+    format!(
+        "module={module} was built with an SDK before 0.3: rebuild its unchanged source, and run \
+         `vatwork upgrade`"
+    )
 }
 
 /// What a module's layouts declare instead of a large default `body`. A digest is its own digest.

@@ -142,6 +142,7 @@ pub fn run_recount(arguments: RecountArguments) -> Result<()> {
         mismatch_count,
         cycles,
         cycle_member_count,
+        obsolete_components,
         row_count,
         table_row_counts,
     } = match &arguments.file {
@@ -157,12 +158,17 @@ pub fn run_recount(arguments: RecountArguments) -> Result<()> {
         "mismatches": mismatches,
         "cycle_member_count": cycle_member_count,
         "cycle_members": cycles,
+        "obsolete_components": obsolete_components,
     });
     arguments.output.print_report(&report, |text| {
         text.add_row(&[&"Rows", &HumanCount(row_count)]);
         text.add_row(&[&"Mismatches", &mismatch_count]);
         text.add_row(&[&"Kept alive only by a cycle", &cycle_member_count]);
-        for (title, findings) in [("MISMATCH", &mismatches), ("KEPT ALIVE BY A CYCLE", &cycles)] {
+        for (title, findings) in [
+            ("MISMATCH", &mismatches),
+            ("KEPT ALIVE BY A CYCLE", &cycles),
+            ("SUSPENDED UNTIL AN UPGRADE", &obsolete_components),
+        ] {
             if !findings.is_empty() {
                 text.add_header(&[title]);
                 findings.iter().for_each(|finding| text.add_line(finding));

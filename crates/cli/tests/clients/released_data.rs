@@ -15,10 +15,13 @@ use vatwork_types::{NodeId, format::FormatVersion};
 
 use crate::{
     http::HttpClient,
-    support::{CONDITION_TIMEOUT, TestCluster, assert_contains, expect_success, wait_until},
+    support::{
+        BINARY, CONDITION_TIMEOUT, TestCluster, assert_contains, expect_success, wait_until,
+    },
 };
 
 const NODE_COUNT: u32 = 5;
+const OLD_MODULE_REFUSAL: &str = "was built with an SDK before 0.3";
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 fn get_fixture_path(version: FormatVersion, name: &str) -> String {
@@ -40,6 +43,62 @@ fn extract_stores(options: &ClusterOptions, version: FormatVersion) {
     let mut command = Command::new("tar");
     command.args(["--extract", "--xz", "--file", &get_fixture_path(version, "cluster.tar.xz")]);
     expect_success(command.current_dir(options.data_directory.parent().unwrap()).output().unwrap());
+}
+
+fn has_old_modules(version: FormatVersion) -> bool {
+    version < FormatVersion::V3
+}
+
+fn prepare_conversion(options: &mut ClusterOptions, version: FormatVersion) {
+    extract_stores(options, version);
+    options.node_arguments.extend(has_old_modules(version).then(|| "--suspend-old-modules".into()));
+}
+
+/// The command that upgrades `name` to the source of `module`, as the SDK of release 0.3 built it.
+fn format_rebuild(name: &str, module: &str) -> String {
+    let path = get_fixture_path(FormatVersion::V3, &format!("modules/{module}.wasm"));
+    format!("upgrade {name} {path}")
+}
+
+/// Ends the call that `sender` awaits. Its resolver in `receiver` is not durable, so a rebuild rejects it.
+fn settle_deferred_call(cluster: &TestCluster, version: FormatVersion) {
+    if has_old_modules(version) {
+        cluster.run(&format_rebuild("receiver", "test_probe"));
+        let [(1, outcomes)] = &take_observations(cluster, "sender", 1)[..] else { panic!() };
+        assert_contains(&outcomes[0]["Err"].to_string().to_lowercase(), "upgraded");
+    } else {
+        assert_eq!(run_actions(cluster, "receiver", json!([{"Resolve": [1, "late"]}])), "true");
+        assert_eq!(take_observations(cluster, "sender", 1), [(1, json!([{"Ok": "late"}]))]);
+    }
+}
+
+/// Upgrades each component but `receiver` to its unchanged source.
+fn rebuild_old_modules(cluster: &TestCluster, version: FormatVersion) {
+    if !has_old_modules(version) {
+        return;
+    }
+    for summary in cluster.run_json("list").as_array().unwrap() {
+        assert_contains(&summary["status"].to_string(), "suspended");
+    }
+    assert_contains(&cluster.run("inspect counter"), OLD_MODULE_REFUSAL);
+    let old_module = get_fixture_path(version, "modules/counter_v2.wasm");
+    for command in ["resume counter", "migrate counter", &format!("upgrade counter {old_module}")] {
+        cluster.assert_failure(command, OLD_MODULE_REFUSAL);
+    }
+    cluster.run(r#"call suspended increment {"amount":0} --one-way"#);
+    for (name, module) in [
+        ("counter", "counter_v1"),
+        ("suspended", "counter_v1"),
+        ("fleet-1", "counter_v2"),
+        ("fleet-2", "counter_v2"),
+        ("bank", "test_bank"),
+        ("ledger", "test_ledger_v1"),
+    ] {
+        cluster.run(&format_rebuild(name, module));
+    }
+    // The old module does not show which of its pending handlers take `self`.
+    cluster.run(&(format_rebuild("sender", "test_probe") + " --allow-removed-methods"));
+    cluster.assert_failure("rollback counter", OLD_MODULE_REFUSAL);
 }
 
 /// A file that the script left in the cluster's directory.
@@ -72,23 +131,24 @@ fn assert_components_continue(cluster: &TestCluster, version: FormatVersion) {
     assert_contains(&cluster.run("dead-letters receiver"), "requested panic");
     assert_eq!(cluster.run("call bank get_balance"), "96");
 
-    assert_eq!(run_actions(cluster, "receiver", json!([{"Resolve": [1, "late"]}])), "true");
-    assert_eq!(take_observations(cluster, "sender", 1), [(1, json!([{"Ok": "late"}]))]);
     assert_eq!(run_actions(cluster, "sender", json!([{"CancelTimer": 3}])), "true");
     cluster.run("resume suspended");
     assert_eq!(cluster.run("call suspended get"), "7");
 
     assert_contains(&cluster.run("rollout status 1"), "2 of 2");
-    cluster.run("rollout rollback 1 --allow-removed-methods");
+    match has_old_modules(version) {
+        true => cluster.run("upgrade fleet-2 counter_v1.wasm --allow-removed-methods"),
+        false => cluster.run("rollout rollback 1 --allow-removed-methods"),
+    };
     cluster.assert_failure("call fleet-2 reset", "reset");
     cluster.run("terminate fleet-1");
     let [(2, outcomes)] = &take_observations(cluster, "sender", 1)[..] else { panic!() };
     assert!(outcomes[0]["Ok"].is_object(), "{outcomes}");
 
-    // From the released SDK to the released SDK, and then to the current one.
+    // To another module of the 0.3 SDK, and then to the current one.
     cluster.run(&format!(
         "upgrade ledger {}",
-        get_fixture_path(version, "modules/test_ledger_v2.wasm")
+        get_fixture_path(FormatVersion::V3, "modules/test_ledger_v2.wasm")
     ));
     assert_eq!(cluster.run(r#"call ledger get_total {"account":1999}"#), "199900");
     cluster.run("upgrade ledger test_ledger_v3.wasm");
@@ -115,9 +175,11 @@ fn assert_keys_hold_for_new_tokens(cluster: &TestCluster, token_flags: &str) {
 }
 
 fn assert_stores_continue(cluster: &TestCluster, version: FormatVersion) {
+    rebuild_old_modules(cluster, version);
+    assert_eq!(take_observations(cluster, "sender", 1), [(4, json!([]))]);
+    settle_deferred_call(cluster, version);
     let in_transit = [11, 12, 13].map(|label| (label, json!([])));
     assert_eq!(take_observations(cluster, "receiver", 3), in_transit);
-    assert_eq!(take_observations(cluster, "sender", 1), [(4, json!([]))]);
 
     let increment_over_http = |token_file: &str, key: &str, amount: u64| {
         let token = read_recorded_file(cluster, token_file);
@@ -137,9 +199,14 @@ fn assert_stores_continue(cluster: &TestCluster, version: FormatVersion) {
     assert_keys_hold_for_new_tokens(cluster, &token_flags);
     assert_eq!(cluster.run("call counter get"), "111");
 
-    assert_eq!(run_actions(cluster, "receiver", json!([{"Resolve": [2, 5]}])), "true");
     let pending_call = r#"call receiver run {"actions":[{"Defer":2}]} --idempotency-key pending"#;
-    assert_eq!(cluster.run(&format!("{pending_call} --session desk")), "5");
+    let pending_call = format!("{pending_call} --session desk");
+    if has_old_modules(version) {
+        cluster.assert_failure(&pending_call, "an upgrade ended incarnation=1");
+    } else {
+        assert_eq!(run_actions(cluster, "receiver", json!([{"Resolve": [2, 5]}])), "true");
+        assert_eq!(cluster.run(&pending_call), "5");
+    }
 
     assert_components_continue(cluster, version);
     let escrow: Value = serde_json::from_str(&read_recorded_file(cluster, "escrow.json")).unwrap();
@@ -156,7 +223,8 @@ fn read_log(nodes: &LocalCluster, node: NodeId) -> String {
 
 fn released_stores_continue_whole_and_lock_out_the_released_build(version: FormatVersion) {
     let _lock = lock_addresses();
-    let cluster = TestCluster::start_with(NODE_COUNT, |options| extract_stores(options, version));
+    let cluster =
+        TestCluster::start_with(NODE_COUNT, |options| prepare_conversion(options, version));
     assert_stores_continue(&cluster, version);
 
     let header = read_recorded_file(&cluster, "node-1/store/store.toml");
@@ -180,7 +248,7 @@ fn released_stores_survive_a_kill_of_every_node_at_each_stage_of_the_migration(
 ) {
     let _lock = lock_addresses();
     let cluster = TestCluster::start_with(NODE_COUNT, |options| {
-        extract_stores(options, version);
+        prepare_conversion(options, version);
         let nodes = LocalCluster::create(options.clone()).unwrap();
         let node_ids = nodes.get_node_ids();
         let count_lines = |text: &str| -> usize {
@@ -209,7 +277,7 @@ fn released_stores_survive_a_kill_of_every_node_at_each_stage_of_the_migration(
 fn node_without_its_released_store_gets_the_migrated_rows(version: FormatVersion) {
     let _lock = lock_addresses();
     let cluster = TestCluster::start_with(NODE_COUNT, |options| {
-        extract_stores(options, version);
+        prepare_conversion(options, version);
         fs::remove_dir_all(options.data_directory.join("node-2/store")).unwrap();
     });
     assert_stores_continue(&cluster, version);
@@ -217,11 +285,41 @@ fn node_without_its_released_store_gets_the_migrated_rows(version: FormatVersion
 
 fn released_archive_is_recounted_and_restored_whole(version: FormatVersion) {
     let (cluster, path) = (TestCluster::start(1), get_fixture_path(version, "backup.vwb"));
-    cluster.run(&format!("recount {path}"));
+    let report = cluster.run(&format!("recount {path}"));
+    assert_eq!(report.contains(OLD_MODULE_REFUSAL), has_old_modules(version), "{report}");
     assert_eq!(cluster.run_json(&format!("restore {path}"))["shard_count"], 3);
+    rebuild_old_modules(&cluster, version);
+    settle_deferred_call(&cluster, version);
     assert_keys_hold_for_new_tokens(&cluster, "--root counter");
     assert_eq!(cluster.run("call counter get"), "11");
     assert_components_continue(&cluster, version);
+}
+
+#[test]
+fn node_lists_the_components_of_old_modules_and_leaves_its_store_unconverted() {
+    let _lock = lock_addresses();
+    for version in [FormatVersion::V1, FormatVersion::V2] {
+        let directory = tempfile::tempdir().unwrap();
+        let options = ClusterOptions::new(BINARY, directory.path().join("cluster"), NODE_COUNT);
+        extract_stores(&options, version);
+        let (nodes, mut listed_count) = (LocalCluster::create(options).unwrap(), 0);
+        for node in nodes.get_node_ids() {
+            nodes.start_node(node).unwrap();
+            wait_until(|| read_log(&nodes, node).contains("--suspend-old-modules"));
+            wait_until(|| nodes.count_running_nodes() == 0);
+            for line in
+                read_log(&nodes, node).lines().filter(|line| line.contains(OLD_MODULE_REFUSAL))
+            {
+                listed_count += line.split(['=', ',']).nth(1).unwrap().parse::<u32>().unwrap();
+            }
+            let header = directory.path().join(format!("cluster/node-{node}/store/store.toml"));
+            assert_contains(
+                &fs::read_to_string(header).unwrap(),
+                &format!("format_version = {version}"),
+            );
+        }
+        assert_eq!(listed_count, 3 * 8, "each of 8 components has 3 replicas");
+    }
 }
 
 /// Declares each of the functions as a test of each released version.

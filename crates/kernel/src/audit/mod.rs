@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     identity::PromiseId,
+    list_obsolete_components,
     storage::schema::{OneWayResultKey, get_table_name},
 };
 use graph::{Fact, Node, ReferenceGraph};
@@ -36,6 +37,8 @@ pub struct AuditReport {
     /// Objects, collections and promises that only a reference cycle keeps alive.
     pub cycles: Vec<String>,
     pub cycle_member_count: u64,
+    /// The result of [`list_obsolete_components`].
+    pub obsolete_components: Vec<String>,
     /// Rows in all shards.
     pub row_count: u64,
     /// The same by table, for the tables that have any.
@@ -107,6 +110,7 @@ pub fn audit_with_scratch(
         mismatches: mismatches.into_sorted(),
         cycle_member_count: cycles.count,
         cycles: cycles.into_sorted(),
+        obsolete_components: list_obsolete_components(shards),
         row_count: table_row_counts.values().sum(),
         table_row_counts,
     }

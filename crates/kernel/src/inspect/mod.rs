@@ -147,7 +147,8 @@ impl Kernel {
     ) -> Option<ComponentSummary> {
         let status = match row.status {
             Status::Spawning => return None,
-            Status::Running => ComponentStatus::Running,
+            Status::Running => (self.find_obsolescence(holder))
+                .map_or(ComponentStatus::Running, |reason| ComponentStatus::Suspended { reason }),
             Status::Suspended { reason, .. } => ComponentStatus::Suspended { reason },
             Status::Terminated { reason, .. } => ComponentStatus::Terminated { reason },
         };

@@ -62,7 +62,9 @@ impl Kernel {
             (Status::Terminated { .. }, _) => Err(create_failure(&ServiceError::AlreadyTerminated)),
             (_, services::UPGRADE) => return self.prepare_upgrade(component),
             (_, services::CANCEL_UPGRADE) => self.cancel_upgrade(component),
-            (_, services::MIGRATE) => match self.check_no_arguments(component) {
+            (_, services::MIGRATE) => match (self.check_no_arguments(component))
+                .and_then(|()| self.refuse_if_obsolete(component))
+            {
                 Ok(()) => return self.begin_migration(component),
                 refusal => refusal,
             },
@@ -78,6 +80,7 @@ impl Kernel {
             }),
             (_, services::RESUME) => self
                 .check_no_arguments(component)
+                .and_then(|()| self.refuse_if_obsolete(component))
                 .map(|()| self.set_status(component, Status::Running)),
             _ => Err(create_no_such_method("Admin", &method)),
         };
@@ -86,6 +89,11 @@ impl Kernel {
 
     fn check_no_arguments(&mut self, component: HolderId) -> Result<(), Rejection<Identity>> {
         decode_arguments(self.store.peek_message(component, Lane::Admin)).map(|NoArguments {}| ())
+    }
+
+    fn refuse_if_obsolete(&mut self, component: HolderId) -> Result<(), Rejection<Identity>> {
+        self.find_obsolescence(component)
+            .map_or(Ok(()), |message| Err(create_failure(&ServiceError::InvalidModule { message })))
     }
 
     fn handle_dead_letter_request(

@@ -4,17 +4,11 @@
 use std::rc::Rc;
 
 use vatwork_abi::{
-    self as abi, Incarnation, Manifest, NameKind, Reason, Record, Rejection, SchemaOwner,
-    layout::Layouts, services::ServiceError,
-};
-use vatwork_layouts::{
-    Budget,
-    author_code::{is_of_earlier_sdk, may_run_author_code},
-    shared_entries::{has_several_handles, list_other_entry_types},
+    self as abi, Incarnation, NameKind, Reason, Record, Rejection, SchemaOwner, layout::Layouts,
+    services::ServiceError,
 };
 use vatwork_types::engine::GuestModule;
 
-use super::upgrade_check::STEP_COST_NS;
 use crate::{
     Kernel,
     delivery::{
@@ -33,7 +27,6 @@ use crate::{
 };
 
 const PAGE_ROW_COUNT: usize = 16;
-const DECODING_COST_NS_PER_BYTE: u64 = 12;
 
 type FoundRecord = (RecordLocation, SchemaIndex, Record);
 
@@ -162,18 +155,6 @@ impl Kernel {
             RecordLocation::Watcher(_) => false,
             _ => self.count_schema_records(component, transaction.get_version(), &root_kind) > 1,
         };
-        if is_of_earlier_sdk(manifest)
-            && let Some(cause) = self.find_ambiguity(manifest, &owner, &record, is_root_ambiguous)
-        {
-            let message = format!(
-                "a record of {owner} may need a step or a default, and {cause}: rebuild the module \
-                 from unchanged source with the current SDK, upgrade to it, with \
-                 --allow-removed-methods if that is refused, and run `vatwork migrate` again; \
-                 if the current SDK refuses the source, first let the component `get` and `insert` \
-                 each entry, or `update` each object, in a method built with the module's SDK"
-            );
-            return self.finish_migration_step(component, Err(Reason::Trapped { message }.into()));
-        }
         let mut input = transaction.encode_delivery(&abi::Event::Migration { owner, record });
         if manifest.layouts.as_ref().and_then(Layouts::find_receivers).is_some() {
             encode_into(&(migrating_object, is_root_ambiguous), &mut input);
@@ -191,47 +172,6 @@ impl Kernel {
         let counts = self.store.get_usage(component).live.records;
         let own = counts.iter().filter(|((schema, _), _)| version.schemas[schema.0] == *owner);
         own.map(|(_, count)| *count).sum()
-    }
-
-    /// Why a module of an earlier SDK may convert `record` otherwise than a read does. The kernel cannot
-    /// see what the author's code uses, so any step or default counts.
-    fn find_ambiguity(
-        &mut self,
-        manifest: &Manifest,
-        owner: &SchemaOwner,
-        record: &Record,
-        is_root_ambiguous: bool,
-    ) -> Option<String> {
-        let budget = Budget::default();
-        let describe_shared_name = |name| {
-            format!(
-                "collections may store several types named {name}, which a module of an earlier \
-                 SDK all migrates as the first"
-            )
-        };
-        let mut may_run_code = || {
-            self.store.add_cost(record.value.body.len() as u64 * DECODING_COST_NS_PER_BYTE);
-            may_run_author_code(manifest, owner, record)
-        };
-        let cause = match (owner, &manifest.layouts) {
-            (SchemaOwner::Entry(name), Some(layouts))
-                if list_other_entry_types(manifest, layouts, name, &budget) != Ok(Vec::new()) =>
-            {
-                Some(describe_shared_name(name))
-            }
-            (SchemaOwner::Entry(name), None)
-                if has_several_handles(manifest, name, &budget) != Ok(false) && may_run_code() =>
-            {
-                Some(describe_shared_name(name))
-            }
-            _ => (is_root_ambiguous && may_run_code()).then(|| {
-                "a module of an earlier SDK binds get_ref() and handlers() to the root, whose kind \
-                 has other objects"
-                    .to_owned()
-            }),
-        };
-        self.store.add_cost(budget.get_step_count() as u64 * STEP_COST_NS);
-        cause
     }
 
     pub(crate) fn finish_migration_step(

@@ -6,6 +6,7 @@ mod history;
 mod migration;
 pub mod module_rows;
 pub mod modules;
+pub mod obsolete;
 mod progress;
 mod record_sample;
 pub mod rejections;

@@ -1,27 +1,20 @@
 //! Reads what an upgrade's check needs from the store, and stores its result. It reads records only if
 //! the layouts do not decide the check, and then a bounded number.
 
-use std::{
-    cell::LazyCell, collections::btree_map::Entry, rc::Rc, sync::Arc, task::Poll, time::Duration,
-};
+use std::{cell::LazyCell, collections::btree_map::Entry, rc::Rc, sync::Arc, task::Poll};
 
 use vatwork_abi::{
-    Delivery, Event, Manifest, ModuleHash, Record, SchemaOwner,
+    Manifest, ModuleHash, Record, SchemaOwner,
     services::{ServiceError, UpgradeOptions},
 };
 use vatwork_layouts::{
     Budget, MAX_STEP_COUNT, TooComplex,
-    clock_defaults::find_clock_default,
     compatibility::{Verdict, check_upgrade},
     description::{ModuleDescription, ModuleLayouts},
     extend_schemas,
-    hidden_types::{UpgradeFacts, list_hidden_type_problems},
     records::{Modules, RecordCheck, RecordLayouts, create_first_stamps, infer_stamps},
-    undeclared::{StepOutcome, list_undeclared_problems},
 };
-use vatwork_types::engine::{
-    ExecutionLimits, ExecutionStatus, GuestModule, SyscallFlow, SyscallHandler,
-};
+use vatwork_types::engine::GuestModule;
 
 use super::record_sample::read_record_sample;
 use crate::{
@@ -30,8 +23,8 @@ use crate::{
     identity::HolderId,
     names::{MAX_INCARNATION, get_root_name},
     storage::{
-        Store, encode,
-        rows::{LiveCounts, Referent, SchemaIndex, Status},
+        Store,
+        rows::{Referent, SchemaIndex, Status},
         schema::{EntryKey, FreedRootKindKey, HistoryKey, LayoutsKey, ManifestKey, StampsKey},
     },
     transaction::{Version, check_limit},
@@ -40,12 +33,7 @@ use crate::{
 /// Keeps an upgrade's answer within `MAX_BODY_BYTES`, above which another shard refuses it.
 const MAX_SENTENCE_COUNT: usize = 200;
 const MAX_WARNING_COUNT: usize = 32;
-pub(super) const STEP_COST_NS: u64 = 50;
-/// A guest that runs for a check is charged `SLICE_STEP_COUNT` steps for each `SLICE_FUEL` begun.
-const SLICE_FUEL: u64 = 25_000;
-const SLICE_STEP_COUNT: usize = 250;
-/// A check cannot yield, and one slice can take milliseconds, for example if it fills new memory.
-const MAX_GUEST_CPU_TIME: Duration = Duration::from_millis(100);
+const STEP_COST_NS: u64 = 50;
 
 /// A module that may replace the running one, or start a new component.
 pub struct AcceptedModule {
@@ -65,31 +53,6 @@ pub(super) fn find_root_record(store: &mut Store, component: HolderId) -> Option
     match &store.get(EntryKey(component, get_root_name(component)))?.referent {
         Referent::Object(object) => object.record.as_ref(),
         _ => None,
-    }
-}
-
-/// Runs `delivery` until it ends or makes a syscall, which traps.
-fn run_without_syscalls(
-    guest: &dyn GuestModule,
-    delivery: &Delivery,
-    limits: ExecutionLimits,
-    charge_slice: &dyn Fn() -> Result<(), TooComplex>,
-) -> Result<StepOutcome, TooComplex> {
-    struct TrappingHandler;
-    impl SyscallHandler for TrappingHandler {
-        fn handle_syscall(&mut self, _: &[u8], _: &mut Vec<u8>) -> SyscallFlow {
-            SyscallFlow::Trap { message: "a check permits no syscall".into() }
-        }
-    }
-    let limits = ExecutionLimits { slice_fuel: SLICE_FUEL, ..limits };
-    let mut execution = guest.begin_execution(encode(delivery), limits);
-    loop {
-        charge_slice()?;
-        match execution.resume(&mut TrappingHandler) {
-            ExecutionStatus::Finished { output, .. } => return Ok(Ok(output)),
-            ExecutionStatus::Trapped { message } => return Ok(Err(message)),
-            ExecutionStatus::Yielded => {}
-        }
     }
 }
 
@@ -148,13 +111,11 @@ impl Kernel {
         };
         let budget = Budget::default();
         if let Err(TooComplex) =
-            self.compare_modules(component, hash, guest, &mut module, options, &budget)
+            self.compare_modules(component, hash, &mut module, options, &budget)
         {
             module.verdict.problems.push(format!(
-                "comparing the layouts takes more than step_count={MAX_STEP_COUNT}, or runs the module \
-                 for more than cpu_time={MAX_GUEST_CPU_TIME:?}: simplify the types, run `vatwork \
-                 migrate` so that fewer layouts have live records, or rebuild a module that declares \
-                 no layouts with the current SDK"
+                "comparing the layouts takes more than step_count={MAX_STEP_COUNT}: simplify the types, \
+                 or run `vatwork migrate` so that fewer layouts have live records"
             ));
         }
         self.store.add_cost(budget.get_step_count() as u64 * STEP_COST_NS);
@@ -172,7 +133,6 @@ impl Kernel {
         &mut self,
         component: HolderId,
         hash: ModuleHash,
-        guest: &dyn GuestModule,
         candidate: &mut AcceptedModule,
         options: &UpgradeOptions,
         budget: &Budget,
@@ -185,7 +145,7 @@ impl Kernel {
             candidate.version.stamps = Some(Rc::new(create_first_stamps(&new, schemas, budget)?));
             return Ok(());
         };
-        let LiveCounts { records: counts, watchers, .. } = self.store.get_usage(component).live;
+        let counts = self.store.get_usage(component).live.records;
         let stored_stamps = self.store.get(StampsKey(component)).cloned();
         let hashes: Vec<_> = match &stored_stamps {
             Some(stamps) => stamps
@@ -208,15 +168,12 @@ impl Kernel {
             Some(stamps) => stamps,
             None => Rc::new(infer_stamps(schemas, &counts, &history, budget)?),
         };
-        let mut past_upgrades = self.store.get(HistoryKey(component)).into_iter().flatten();
-        let has_run = past_upgrades.any(|record| record.module == hash && record.failure.is_none());
-        let (limits, read_cpu_time) =
-            (self.config.execution_limits, self.config.read_thread_cpu_time);
         let root_kind = SchemaOwner::Kind(modules[&running].manifest.root_kind.clone());
         let root_kind = schemas.iter().position(|owner| *owner == root_kind);
         let root_kind = SchemaIndex(root_kind.expect("the root kind has a schema"));
         let can_migrate = matches!(self.store.get_component(component).status, Status::Running)
-            && !self.failed_migrations.contains(&component);
+            && !self.failed_migrations.contains(&component)
+            && self.find_obsolescence(component).is_none();
         let has_freed_root_kind = self.store.get(FreedRootKindKey(component)).is_some();
         let sample = LazyCell::new(|| read_record_sample(&mut self.store, component, root_kind));
         let check = RecordCheck {
@@ -233,35 +190,9 @@ impl Kernel {
             budget,
         };
         let (mut verdict, RecordLayouts { stamps, extended }) = check_upgrade(&check)?;
-        let clock_budget = Budget::default();
-        if verdict.problems.is_empty() {
-            let cpu_deadline = read_cpu_time() + MAX_GUEST_CPU_TIME;
-            let run_migration = |owner: &SchemaOwner, record, unix_time_us, budget: &Budget| {
-                let charge_slice = || match read_cpu_time() <= cpu_deadline {
-                    true => budget.add_steps(SLICE_STEP_COUNT),
-                    false => Err(TooComplex),
-                };
-                let event = Event::Migration { owner: owner.clone(), record };
-                let root = get_root_name(component);
-                let delivery = Delivery { incarnation: 1, unix_time_us, root, event };
-                run_without_syscalls(guest, &delivery, limits, &charge_slice)
-            };
-            let run_step = |owner: &SchemaOwner, record| run_migration(owner, record, 0, budget);
-            verdict.problems = list_undeclared_problems(&check, has_run, &run_step)?;
-            let has_changes = !verdict.changes.is_empty();
-            let facts = UpgradeFacts { has_run, has_changes, has_watchers: watchers > 0 };
-            verdict.problems.extend(list_hidden_type_problems(&check, facts)?);
-            // Types that are too complex for this search alone do not refuse the module.
-            let run_step = |owner: &SchemaOwner, record, unix_time_us| {
-                run_migration(owner, record, unix_time_us, &clock_budget)
-            };
-            let clock_default = find_clock_default(&check, &run_step, &clock_budget);
-            verdict.problems.extend(clock_default.unwrap_or_default());
-        }
         truncate_sentences(&mut verdict.problems, MAX_SENTENCE_COUNT);
         truncate_sentences(&mut verdict.changes, MAX_SENTENCE_COUNT);
         truncate_sentences(&mut verdict.warnings, MAX_WARNING_COUNT);
-        self.store.add_cost(clock_budget.get_step_count() as u64 * STEP_COST_NS);
         (candidate.verdict, candidate.extended_layouts) = (verdict, extended);
         candidate.version.stamps = Some(Rc::new(stamps));
         Ok(())

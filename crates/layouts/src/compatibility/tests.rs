@@ -156,14 +156,49 @@ macro_rules! define_step {
 define_step!(FromPlain, Plain);
 define_step!(FromHold, WithHold);
 
+/// Defines a function that returns the manifest of a module whose root has the given functions.
+macro_rules! define_module {
+    ($name:ident { $($functions:tt)* }) => {
+        fn $name() -> Manifest {
+            #[data]
+            struct Root;
+            #[object]
+            impl Root { $($functions)* }
+            create_manifest(vec![Root::KIND])
+        }
+    };
+}
+
 #[test]
 fn identical_module_has_no_finding_and_keeps_the_stamps() {
-    for manifest in [declare_state::<WithHold>(), infer_state::<WithHold>()] {
-        let mut component = Component::with_record(manifest.clone());
-        let stamps = component.stamps.clone();
-        assert_eq!(component.upgrade(manifest), Verdict::default());
-        assert_eq!(component.stamps, stamps);
+    let mut component = Component::with_record(declare_state::<WithHold>());
+    let stamps = component.stamps.clone();
+    assert_eq!(component.upgrade(declare_state::<WithHold>()), Verdict::default());
+    assert_eq!(component.stamps, stamps);
+}
+
+#[test]
+fn module_without_layouts_is_refused_as_the_new_one() {
+    for first in [declare_state::<Plain>(), infer_state::<Plain>()] {
+        Component::new(first).assert_refused(infer_state::<Plain>(), "declares no layouts");
     }
+}
+
+#[test]
+fn handler_cannot_gain_a_receiver_while_a_context_of_an_old_module_is_pending() {
+    define_module!(describe_static { #[timer] fn charge_fee() {} });
+    define_module!(describe_bound { #[timer] fn charge_fee(&self) {} });
+    let mut old = describe_static();
+    let types = &mut old.layouts.as_mut().unwrap().types;
+    types.retain(|part| !matches!(part, Type::Scalar(text) if text.starts_with("receivers ")));
+    let mut component = Component::with_record(old);
+    component.add_record(&SchemaOwner::Handler("Root.charge_fee".into()));
+    component.assert_refused(describe_bound(), "confirm that `self` is not added");
+    component.upgrade(describe_static());
+    component.allows_broken_callers = true;
+    component.assert_refused(describe_bound(), "`self` is added");
+    component.rewrite_records();
+    component.upgrade(describe_bound());
 }
 
 #[test]
@@ -200,7 +235,8 @@ fn preserved_field_stays_known_to_later_checks() {
         balance: u64,
         hold: Option<String>,
     }
-    for describe_plain in [declare_state::<Plain>, infer_state::<Plain>] {
+    {
+        let describe_plain = declare_state::<Plain>;
         let mut component = Component::with_record(declare_state::<WithHold>());
         assert_mentioned(
             &component.upgrade(describe_plain()).changes,
@@ -343,16 +379,11 @@ fn alias_is_refused_if_a_record_may_hold_both_names() {
         #[serde(alias = "fee")]
         hold: Option<u64>,
     }
-    for (manifest, expected) in [
-        (declare_state::<WithFee>(), "like another field"),
-        (infer_state::<WithFee>(), "may also be stored under another of its names"),
-    ] {
-        let mut component = Component::with_record(declare_state::<WithHold>());
-        component.upgrade(declare_state::<Plain>());
-        component.upgrade(manifest);
-        component.rewrite_records();
-        component.assert_refused(declare_state::<Merged>(), expected);
-    }
+    let mut component = Component::with_record(declare_state::<WithHold>());
+    component.upgrade(declare_state::<Plain>());
+    component.upgrade(declare_state::<WithFee>());
+    component.rewrite_records();
+    component.assert_refused(declare_state::<Merged>(), "like another field");
 }
 
 #[test]
@@ -503,19 +534,6 @@ fn entries_of_a_preserved_collection_are_checked_when_a_module_knows_them_again(
     component.upgrade(declare_state::<Owner<Entry<false>>>());
 }
 
-/// Defines a function that returns the manifest of a module whose root has the given functions.
-macro_rules! define_module {
-    ($name:ident { $($functions:tt)* }) => {
-        fn $name() -> Manifest {
-            #[data]
-            struct Root;
-            #[object]
-            impl Root { $($functions)* }
-            create_manifest(vec![Root::KIND])
-        }
-    };
-}
-
 mod messages;
 
 #[test]
@@ -538,7 +556,6 @@ fn handler_must_take_the_outcomes_that_its_watchers_await() {
     component.add_record(&SchemaOwner::Handler("Root.finish".into()));
     component.upgrade(describe_old());
     assert!(component.stamps.has_unknown_fields);
-    assert_mentioned(&component.upgrade(remove_layouts(describe_old())).warnings, "unchecked");
 }
 
 define_module!(describe_interface { #[idempotent] pub fn submit(&self, _order: Plain) -> (Plain, Old) { unreachable!() } });
@@ -559,9 +576,9 @@ fn change_that_breaks_callers_is_refused_unless_allowed() {
     ] {
         for convert in [std::convert::identity, remove_layouts] {
             let mut component = Component::new(convert(describe_interface()));
-            component.assert_refused(convert(manifest.clone()), expected);
+            component.assert_refused(manifest.clone(), expected);
             component.allows_broken_callers = true;
-            assert_mentioned(&component.upgrade(convert(manifest.clone())).changes, expected);
+            assert_mentioned(&component.upgrade(manifest.clone()).changes, expected);
         }
     }
     Component::new(describe_interface())
@@ -633,7 +650,7 @@ fn root_kind_and_the_durability_of_live_objects_cannot_change() {
 }
 
 #[test]
-fn same_source_is_accepted_with_and_without_layouts_even_if_its_text_is_misread() {
+fn rebuilt_source_is_accepted_even_if_its_text_is_misread() {
     #[data]
     #[serde(rename_all = "snake_case")]
     enum Currency {
@@ -644,16 +661,13 @@ fn same_source_is_accepted_with_and_without_layouts_even_if_its_text_is_misread(
     struct Pair(Currency, Option<Box<Pair>>);
     let mut component =
         Component::with_record(infer_state::<(Pair, Map<u8, FromPlain>, FromPlain)>());
-    for manifest in [
-        declare_state::<(Pair, Map<u8, FromPlain>, FromPlain)>(),
-        infer_state::<(Pair, Map<u8, FromPlain>, FromPlain)>(),
-    ] {
-        assert_eq!(component.upgrade(manifest), Verdict::default());
-    }
+    let verdict = component.upgrade(declare_state::<(Pair, Map<u8, FromPlain>, FromPlain)>());
+    assert_eq!(verdict.changes, [""; 0]);
+    assert_eq!(verdict.warnings, ["irreversible: no upgrade to the previous module is accepted"]);
 }
 
 #[test]
-fn module_without_layouts_is_refused_where_its_text_shows_a_risk() {
+fn upgrade_from_a_module_without_layouts_is_refused_where_its_text_shows_a_risk() {
     #[data(name = "Plain", version = 2, compatible_since = 1)]
     struct Raised {
         balance: u64,
@@ -683,16 +697,16 @@ fn module_without_layouts_is_refused_where_its_text_shows_a_risk() {
     for (old, new, expected) in [
         (
             infer_state::<(Queue<Plain>, Plain)>(),
-            infer_state::<(Queue<Raised>, Raised)>(),
+            declare_state::<(Queue<Raised>, Raised)>(),
             "from version 1 to 2",
         ),
         (infer_state::<(Plain,)>(), declare_state::<(FromPlain,)>(), "or its previous type"),
         (
             infer_state::<OldOwner<TransientSet<u8>>>(),
-            infer_state::<Owner<Set<u8>>>(),
+            declare_state::<Owner<Set<u8>>>(),
             "durability",
         ),
-        (infer_state::<OldOwner<Set<u8>>>(), infer_state::<Owner<Set<u16>>>(), "changes type"),
+        (infer_state::<OldOwner<Set<u8>>>(), declare_state::<Owner<Set<u16>>>(), "changes type"),
         (infer_state::<Set<Currency>>(), declare_state::<Set<Renamed>>(), "stores the Rust name"),
         (infer_state::<WithHold>(), declare_state::<FromPlain>(), "would lose it"),
     ] {
@@ -700,9 +714,6 @@ fn module_without_layouts_is_refused_where_its_text_shows_a_risk() {
     }
     Component::with_record(infer_state::<Set<Confirmed>>())
         .upgrade(declare_state::<Set<Confirmed>>());
-    let verdict =
-        Component::with_record(infer_state::<Plain>()).upgrade(infer_state::<FromPlain>());
-    assert_mentioned(&verdict.warnings, "unchecked");
 }
 
 #[test]
@@ -724,8 +735,8 @@ fn records_without_stamps_may_have_any_readable_layout_of_their_version() {
     component.stamps = infer_stamps(schemas, counts, history, &Budget::default()).unwrap();
     assert_eq!(component.stamps.schemas[0].stamps[0].modules.len(), 2);
     // Only a root that is the sole record of its kind keeps a field without `UnknownFields`.
-    component.assert_refused(infer_state::<Plain>(), "would not follow a value");
+    component.assert_refused(declare_state::<Plain>(), "would not follow a value");
     component.counts = [((SchemaIndex(0), 1), 1)].into();
-    component.upgrade(infer_state::<Plain>());
+    component.upgrade(declare_state::<Plain>());
     assert!(component.stamps.has_unknown_fields);
 }

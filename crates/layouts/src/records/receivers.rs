@@ -42,9 +42,11 @@ impl RecordCheck<'_> {
         writer: &ModuleDescription,
     ) -> Result<Option<String>> {
         let root_kind = SchemaOwner::Kind(self.new.manifest.root_kind.clone());
+        // Releases 0.1 and 0.2 did not record it.
+        let may_have_freed = self.has_freed_root_kind || writer.is_of_old_sdk();
         if self.find_root_handler(owner).is_none()
             || self.running.hash == self.new.hash
-            || (self.count_live_records(&root_kind) <= 1 && !self.has_freed_root_kind)
+            || (self.count_live_records(&root_kind) <= 1 && !may_have_freed)
         {
             return Ok(None);
         }
@@ -53,26 +55,27 @@ impl RecordCheck<'_> {
         Ok(match (written?, running?, new?) {
             (Some(true), _, _) | (_, Some(true), _) | (_, _, Some(false)) => None,
             (_, Some(false), Some(true)) => Some(
-                "`self` is added, but the contexts name no object, and the root's kind has or had \
+                "`self` is added, but the contexts name no object, and the root's kind may have had \
                  other objects: keep the handler as it is, and add one with another name",
             ),
             _ if self.allows_broken_callers => None,
             _ => Some(
                 "a module of an earlier SDK does not declare whether it takes `self`, and the root's \
-                 kind has or had other objects: confirm that `self` is not added with \
+                 kind may have had other objects: confirm that `self` is not added with \
                  --allow-removed-methods",
             ),
         }
         .map(String::from))
     }
 
-    /// If so, the stamp must keep `writer`, whose contexts permit a rollback.
-    pub(super) fn removes_receiver(
+    /// If so, the stamp must keep `writer`, because it decides whether a later module may have a receiver.
+    pub(super) fn may_remove_receiver(
         &self,
         owner: &SchemaOwner,
         writer: &ModuleDescription,
     ) -> Result<bool> {
-        Ok(self.has_receiver(writer, owner)? == Some(true)
+        let is_hidden = self.find_root_handler(owner).is_some() && writer.is_of_old_sdk();
+        Ok((is_hidden || self.has_receiver(writer, owner)? == Some(true))
             && self.has_receiver(self.new, owner)? != Some(true))
     }
 }

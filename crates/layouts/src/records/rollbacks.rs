@@ -143,7 +143,7 @@ impl RecordCheck<'_> {
         for (writer, differences) in all_differences.iter().filter(|_| has_kept_fields) {
             let is_discarded =
                 |difference: &Difference| matches!(difference.effect, Effect::DiscardedField(_));
-            if !self.new.has_declared_layouts() || differences.iter().any(is_discarded) {
+            if differences.iter().any(is_discarded) {
                 verdict.merged_owners.entry(owner.clone()).or_default().modules.push(writer.hash);
             }
         }

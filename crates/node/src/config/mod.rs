@@ -38,16 +38,16 @@ pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigErr
 }
 
 /// Declares each setting once. A setting without `= default` is required; a default may refer to
-/// the settings above it.
+/// the settings above it. Options of its flag follow its name, in brackets.
 macro_rules! define_settings {
     (@default $key:ident) => { return Err(ConfigError::Missing { key: stringify!($key) }) };
     (@default $key:ident $default:expr) => { $default };
-    ($($(#[$documentation:meta])* $key:ident: $value:ty $(= $default:expr)?,)*) => {
+    ($($(#[$documentation:meta])* $key:ident $([$($option:tt)*])?: $value:ty $(= $default:expr)?,)*) => {
         /// The settings given by one source: a file, or the command line.
         #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
         #[serde(deny_unknown_fields)]
         pub struct NodeSettings {
-            $($(#[$documentation])* #[arg(long)] pub $key: Option<$value>,)*
+            $($(#[$documentation])* #[arg(long, $($($option)*)?)] pub $key: Option<$value>,)*
         }
 
         /// Complete settings, with defaults filled in.
@@ -119,6 +119,8 @@ define_settings! {
     snapshot_mib_per_s: NonZeroU16 = const { NonZeroU16::new(32).unwrap() },
     /// Rate limit for reading the stored data back, to find damage [default: 8]
     scrub_mib_per_s: NonZeroU16 = const { NonZeroU16::new(8).unwrap() },
+    /// Convert an earlier release's store although some components are then suspended [default: false]
+    suspend_old_modules [num_args = 0..=1, default_missing_value = "true"]: bool = false,
     /// Batch the appends to replicas that a commit does not need, at a cost in latency [default: 0]
     spare_append_delay_ms: u8 = 0,
     /// Seconds that a node is down before its replicas move to other nodes [default: 20]

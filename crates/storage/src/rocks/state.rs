@@ -126,13 +126,17 @@ impl RocksState {
 
     /// Clears every shard that is not in `retained_shards`.
     pub fn retain_shards(&self, retained_shards: &[ShardId]) {
-        let mut start_key = Vec::new();
-        while let Some(shard) = self.find_next_shard(start_key) {
-            if !retained_shards.contains(&shard) {
-                self.clear_shard(shard);
-            }
-            start_key = encode_key(shard, END_TAG, &[]);
-        }
+        let shards = self.list_shards().into_iter();
+        shards
+            .filter(|shard| !retained_shards.contains(shard))
+            .for_each(|shard| self.clear_shard(shard));
+    }
+
+    /// The shards that have rows.
+    pub fn list_shards(&self) -> Vec<ShardId> {
+        let find_successor =
+            |shard: &ShardId| self.find_next_shard(encode_key(*shard, END_TAG, &[]));
+        std::iter::successors(self.find_next_shard(Vec::new()), find_successor).collect()
     }
 
     fn find_next_shard(&self, start_key: Vec<u8>) -> Option<ShardId> {

@@ -98,7 +98,7 @@ impl Sdk {
 
 /// Returns `source` as the released SDK builds it. The module is stored in `released/`, under
 /// `name` and the hash of `source`.
-pub fn load_released_module(name: &str, source: &str) -> Vec<u8> {
+pub fn read_released_module(name: &str, source: &str) -> Vec<u8> {
     let file_name = format!("{name}-{:.8}.wasm", hash_module(source.as_bytes()));
     let path = Path::new(TESTKIT_DIRECTORY).join("tests/state/released").join(file_name);
     if !path.exists() {
@@ -109,4 +109,18 @@ pub fn load_released_module(name: &str, source: &str) -> Vec<u8> {
         fs::write(&path, wasm.unwrap_or_else(|diagnostics| panic!("{diagnostics}"))).unwrap();
     }
     fs::read(path).unwrap()
+}
+
+/// Like [`read_released_module`], but the module runs, so that a test can write that SDK's records.
+pub fn load_released_module(name: &str, source: &str) -> Vec<u8> {
+    hide_sdk(read_released_module(name, source))
+}
+
+/// Renames the handler by which the engine recognizes a module of the Rust SDK.
+pub fn hide_sdk(mut wasm: Vec<u8>) -> Vec<u8> {
+    const HANDLER: &[u8] = b"vatwork.retry_on_upgrade";
+    while let Some(index) = wasm.windows(HANDLER.len()).position(|window| window == HANDLER) {
+        wasm[index] = b'V';
+    }
+    wasm
 }

@@ -55,7 +55,7 @@ const SOURCE: &str = r#"
 
 thread_local! {
     /// What each slice of a guest appears to take.
-    pub static SLICE_CPU_TIME: Cell<Duration> = Cell::default();
+    static SLICE_CPU_TIME: Cell<Duration> = Cell::default();
     static CPU_TIME: Cell<Duration> = Cell::default();
 }
 

@@ -62,7 +62,10 @@ impl<'a> Walk<'a> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let version_index =
             random.random_range(0..history.len()) * usize::from(random.random_bool(0.5));
-        let version_index = if options.released_count > 0 { 0 } else { version_index };
+        let version_index = match options.released_count {
+            0 => version_index,
+            count => version_index % count,
+        };
         let mut cluster = TestCluster::new(1);
         let (spawner, module) =
             (cluster.get_spawner(), cluster.upload_wasm(modules[version_index].clone()));

@@ -1,0 +1,99 @@
+//! Finds the components that an earlier release ran and this one does not.
+//!
+//! Invariant: an obsolete component gets no delivery, and keeps its state and queue until an upgrade.
+//! Obsolescence follows from stored rows, so no conversion has to visit the components.
+
+use std::collections::BTreeMap;
+
+use vatwork_abi::{Manifest, ModuleHash};
+use vatwork_layouts::description::ModuleLayouts;
+use vatwork_types::{
+    ShardId,
+    manifest::{describe_old_module, is_of_old_sdk},
+    state::StateReader,
+};
+
+use crate::{
+    Kernel,
+    audit::{read_row, visit_rows},
+    identity::HolderId,
+    storage::{
+        rows::{Component, Status},
+        schema::{ComponentKey, LayoutsKey, ManifestKey, ModuleUseKey, StampsKey},
+    },
+};
+
+/// For each cause, in the result of [`list_obsolete_components`].
+const MAX_LISTED_COMPONENT_COUNT: usize = 10;
+
+fn is_old_module(manifest: Option<&Manifest>, layouts: Option<&ModuleLayouts>) -> bool {
+    let layouts = layouts.map(|stored| &stored.layouts);
+    manifest.is_some_and(|manifest| is_of_old_sdk(manifest, layouts))
+}
+
+fn is_live(row: &Component) -> bool {
+    matches!(row.status, Status::Running | Status::Suspended { .. })
+}
+
+impl Kernel {
+    /// Why `component`, which is live, cannot run until it is upgraded.
+    pub(crate) fn find_obsolescence(&mut self, component: HolderId) -> Option<String> {
+        let module = self.store.get_component(component).module;
+        let layouts = self.store.get(LayoutsKey(module)).cloned();
+        is_old_module(self.store.get(ManifestKey(module)), layouts.as_deref())
+            .then(|| describe_old_module(module))
+    }
+}
+
+/// Describes the obsolete components of `shards`, with one line for each cause. The rows may have any
+/// format version.
+pub fn list_obsolete_components(shards: &[(ShardId, &dyn StateReader)]) -> Vec<String> {
+    let mut groups = BTreeMap::<String, Vec<_>>::new();
+    for &(shard, reader) in shards {
+        for (holder, cause) in collect_causes(reader) {
+            groups.entry(cause).or_default().push(holder.to_component(shard));
+        }
+    }
+    let lines = groups.into_iter().map(|(cause, components)| {
+        let listed = components.iter().take(MAX_LISTED_COMPONENT_COUNT).map(ToString::to_string);
+        let listed = Vec::from_iter(listed).join(" ");
+        format!("component_count={}, beginning with {listed}: {cause}", components.len())
+    });
+    lines.collect()
+}
+
+/// The table of components also holds exit records, so it is scanned only if a component without stamps
+/// uses an old module. Such a component last started under release 0.1.
+fn collect_causes(reader: &dyn StateReader) -> BTreeMap<HolderId, String> {
+    let mut unattributed_uses = BTreeMap::<ModuleHash, u64>::new();
+    visit_rows(reader, |ModuleUseKey(module), use_count| {
+        let (manifest, layouts) =
+            (read_row(reader, ManifestKey(module)), read_row(reader, LayoutsKey(module)));
+        if use_count > 0 && is_old_module(manifest.as_ref(), layouts.as_deref()) {
+            unattributed_uses.insert(module, use_count);
+        }
+    });
+    let mut causes = BTreeMap::new();
+    visit_rows(reader, |StampsKey(holder), _| {
+        if !unattributed_uses.is_empty()
+            && let Some(row) = read_row(reader, ComponentKey(holder))
+        {
+            if unattributed_uses.contains_key(&row.module) {
+                causes.insert(holder, describe_old_module(row.module));
+            }
+            for module in row.previous_module.into_iter().chain([row.module]) {
+                unattributed_uses
+                    .entry(module)
+                    .and_modify(|count| *count = count.saturating_sub(1));
+            }
+        }
+    });
+    if unattributed_uses.values().any(|count| *count > 0) {
+        visit_rows(reader, |ComponentKey(holder), row| {
+            if is_live(&row) && unattributed_uses.contains_key(&row.module) {
+                causes.insert(holder, describe_old_module(row.module));
+            }
+        });
+    }
+    causes
+}
