@@ -15,8 +15,6 @@ MODULES = {
     "stressor_v2": ("stressor.rs", "v2"),
     "accounts_v1": ("accounts.rs", ""),
     "accounts_v2": ("accounts.rs", "v2"),
-    "carried_accounts_v1": ("accounts.rs", "carried"),
-    "carried_accounts_v2": ("accounts.rs", "carried,v2"),
     "bulk_writer": ("bulk_writer.rs", ""),
     "restorable": ("restorable.rs", ""),
     "tree_node": ("tree_node.rs", ""),

@@ -12,8 +12,6 @@ type View = (u64, Option<Vec<Option<String>>>);
 pub struct Accounts {
     accounts: Map<u64, Account>,
     summaries: BTreeMap<u64, Profile>,
-    /// Without this, the kernel keeps the root's added field.
-    #[cfg(feature = "carried")]
     unknown: UnknownFields,
     #[cfg(feature = "v2")]
     #[serde(default)]

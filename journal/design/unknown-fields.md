@@ -1,5 +1,7 @@
 # Unknown fields: carried in the value, or kept in place
 
+The kernel no longer keeps fields in place: see [why](fields-in-place.md).
+
 ## Problem
 
 After a rollback, the old version rewrites records that hold fields of the later one. The kernel sees only the records before and after a delivery,

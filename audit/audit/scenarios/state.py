@@ -97,11 +97,3 @@ async def run_added_fields_under_load(context: Context) -> None:
     await context.set_up(3, faults.SMALL_STORE_FLAGS, shard_count=3)
     context.workload.start_clients()
     await check_added_fields(context, ("kill", "pause", "kill-all", "terminate", "pause") * 2)
-
-
-@register_scenario("safety", ["carried_accounts_v1", "carried_accounts_v2"])
-async def run_carried_fields_under_load(context: Context) -> None:
-    """The same, with an `UnknownFields` member in the root too."""
-    await context.set_up(3, faults.SMALL_STORE_FLAGS, shard_count=3)
-    context.workload.start_clients()
-    await check_added_fields(context, ("kill", "pause", "kill-all", "terminate", "pause") * 2, "carried_accounts")

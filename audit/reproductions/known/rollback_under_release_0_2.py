@@ -1,53 +1,37 @@
 # test: pass requires=release-0.2
-# test: fail requires=release-0.2 --replace
-# known issue: Lost data and wrong answers
-# trigger: A struct without `UnknownFields` was rolled back under release 0.2
-# effect: Until the next version that declares its added field, a fresh value gets that field from the value it
-#   replaces, and a copy loses it.
-# avoid: Upgrade to the old source with an `UnknownFields` member.
+# test: pass requires=release-0.2 --replace
 """A plain struct is rolled back under release 0.2, and then the nodes get the current binary.
 
-A migration must keep its added field, and a possible move must trap and change nothing.
-With `--replace`: a fresh value must not get the field of the value that it replaces. The control does not roll back.
+The component must be listed and suspended, and keep its added field through a queued call and an upgrade.
+With `--replace`: a fresh value must not get the field of the value that it replaces.
 """
 
-import os
+import json
 import sys
-from pathlib import Path
 
-import support
-from support import BINARY, IS_CONTROL, Cluster, build_module, run_reproduction
+from support import build_module, run_reproduction, start_old_cluster
 
 
 def reproduce():
     first, second = build_module("positions"), build_module("positions", "v2")
-    support.BINARY = Path(os.environ["VATWORK_0_2_BINARY"])
-    cluster = Cluster(1)
+    cluster = start_old_cluster("VATWORK_0_2_BINARY")
     cluster.deploy_component("book", second)
     for key in (1, 2):
         cluster.call_method("book", "open_position", key=key, owner="bob", quantity=100 + key)
         cluster.call_method("book", "set_hold", key=key, hold=40 + key)
-    if not IS_CONTROL:
-        cluster.query_json("upgrade", "book", first)
-    cluster.stop_node(1)
-    cluster.inner.binary = BINARY
-    cluster.start_node(1)
-    assert cluster.wait_until_healthy(60), "the current binary did not start"
-    failures, expected = [], [41, 42]
-    if "--replace" in sys.argv:
-        cluster.call_method("book", "replace_position", key=1, owner="ann", quantity=7)
-        expected = [None, 42]
-    elif not IS_CONTROL:
-        for command in (("upgrade", "book", first), ("migrate", "book")):
-            moved = cluster.run_command("call", "book", "close_and_open", '{"closed_key": 2, "key": 9, "owner": "cy"}')
-            if "of a later version" not in moved.stderr:
-                failures.append(f"the possible move did not trap: {moved}")
-            cluster.query_json(*command)
+    cluster.query_json("upgrade", "book", first)
+    cluster.convert_with_old_modules()
+    assert "was rolled back to before 0.4" in cluster.run_command("inspect", "book").stdout
+    assert cluster.run_command("migrate", "book").exit_code != 0
+    assert "UnknownFields" in cluster.run_command("upgrade", "book", first, "--restart").stderr
+    key, expected = (1, [None, 42]) if "--replace" in sys.argv else (9, [41, 42])
+    arguments = json.dumps({"key": key, "owner": "ann", "quantity": 7})
+    method = "replace_position" if "--replace" in sys.argv else "open_position"
+    assert cluster.run_command("call", "book", method, arguments, "--one-way").exit_code == 0
     cluster.query_json("upgrade", "book", second)
+    assert cluster.call_method("book", "get_position", key=key)["owner"] == "ann"
     holds = [cluster.call_method("book", "get_position", key=key)["hold"] for key in (1, 2)]
-    if holds != expected:
-        failures.append(f"holds={holds}, expected={expected}")
-    return failures, "; ".join(failures) or f"holds={holds}"
+    return holds != expected, f"{holds=}, {expected=}"
 
 
 run_reproduction(reproduce)

@@ -5,7 +5,7 @@ The trigger is `migrate` of a value type whose own `previous` type holds a colle
 The control migrates by reading. With `--sdk-0.1` the modules are from that SDK.
 """
 
-from harness import IS_CONTROL, Cluster, CommandError, build_with_selected_sdk, run_reproduction
+from harness import IS_CONTROL, Cluster, CommandError, build_module, build_with_selected_sdk, run_reproduction
 
 
 def find_violations():
@@ -14,7 +14,8 @@ def find_violations():
         cluster.deploy("ledger", v1)
         cluster.call("ledger", "open_account", amount=7)
         assert cluster.try_upgrade("ledger", v2)
-        cluster.upgrade_nodes()
+        cluster.upgrade_nodes(rebuilds_modules=False)
+        assert cluster.try_upgrade("ledger", build_module("migrate_runs_nested_previous_step.rs", "v2,v3"))
         if not IS_CONTROL:
             try:
                 print(cluster.run("migrate", "ledger").rstrip())

@@ -1,4 +1,5 @@
 //! v2 gives `Balance` a step. Its previous type has an optional collection of `cash::Balance`, which has another step.
+//! Later SDKs refuse that, so v3 omits the collection.
 use vatwork_sdk::prelude::*;
 
 #[cfg(feature = "v2")]
@@ -26,6 +27,7 @@ mod cash {
 #[data]
 struct BalanceV1 {
     amount: u64,
+    #[cfg(not(feature = "v3"))]
     dividends: Option<Map<u64, cash::Balance>>,
 }
 

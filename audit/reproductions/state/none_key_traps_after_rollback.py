@@ -1,9 +1,4 @@
-# test: fail
-# known issue: Hangs and crashes
-# trigger: After a rollback that keeps a field in place, one delivery rewrites that record and a `BTreeMap` of integers
-#   whose only key is `None`
-# effect: The delivery [traps](journal/bugs/none-key-after-rollback.md).
-# avoid: Give the struct an `UnknownFields` member, or use another key.
+# test: pass
 """After an accepted rollback, a method must still store a map whose only key is `None`, beside a record that keeps a field.
 
 Refusing the rollback is correct too. In the control the key is a string.

@@ -1,10 +1,10 @@
 # test: pass
 """A hold must stay with its owner if the root's value moves to a new object after a rollback.
 
-Refusing the rollback or trapping is correct too. The control gives the struct an `UnknownFields` member.
+Refusing the rollback is correct too. The control gives the struct an `UnknownFields` member.
 """
 
-from harness import IS_CONTROL, Cluster, CommandError, build_module, run_reproduction
+from harness import IS_CONTROL, Cluster, build_module, run_reproduction
 
 
 def find_violations():
@@ -16,12 +16,7 @@ def find_violations():
         assert cluster.try_upgrade("bank", v2)
         cluster.call("bank", "open_account", owner="bob")
         cluster.try_upgrade("bank", v1)
-        try:
-            cluster.call("bank", "replace_account", owner="ann")
-        except CommandError as error:
-            if "trap" not in str(error).lower():
-                raise
-            del expected["ann"]
+        cluster.call("bank", "replace_account", owner="ann")
         assert cluster.try_upgrade("bank", v2)
         holds = dict(cluster.call("bank", "list_holds"))
     return [] if holds == expected else [f"holds={holds}, expected={expected}"]

@@ -1,10 +1,10 @@
 # test: pass
 """A hold must stay with its owner if the root swaps values with an existing object after a rollback.
 
-Refusing the rollback or trapping is correct too. The control gives the struct an `UnknownFields` member.
+Refusing the rollback is correct too. The control gives the struct an `UnknownFields` member.
 """
 
-from harness import IS_CONTROL, Cluster, CommandError, build_module, run_reproduction
+from harness import IS_CONTROL, Cluster, build_module, run_reproduction
 
 
 def find_violations():
@@ -15,11 +15,7 @@ def find_violations():
         assert cluster.try_upgrade("bank", v2)
         cluster.call("bank", "open_accounts")
         cluster.try_upgrade("bank", v1)
-        try:
-            cluster.call("bank", "swap_accounts")
-        except CommandError as error:
-            if IS_CONTROL or "of a later version" not in str(error):
-                raise
+        cluster.call("bank", "swap_accounts")
         assert cluster.try_upgrade("bank", v2)
         holds = dict(cluster.call("bank", "list_holds"))
     expected = {"ann": None, "bob": 700}

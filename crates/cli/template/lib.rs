@@ -5,6 +5,8 @@ use vatwork_sdk::prelude::*;
 #[derive(Default)]
 pub struct Counter {
     total: u64,
+    /// Keeps the fields of later versions through a rollback.
+    unknown: UnknownFields,
 }
 
 /// Each `pub fn` is a method, and each call of it is one transaction.

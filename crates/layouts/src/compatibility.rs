@@ -10,8 +10,8 @@ use crate::{
     description::ModuleDescription,
     hidden_types::list_hidden_type_problems,
     records::{
-        RecordCheck, RecordLayouts, compare_records, describe_misplaceable_field,
-        describe_record_difference, list_record_problems, retain_breaks_of_equal_text,
+        RecordCheck, RecordLayouts, compare_records, describe_record_difference,
+        describe_uncarried_field, list_record_problems, retain_breaks_of_equal_text,
     },
 };
 
@@ -181,18 +181,16 @@ impl Verdict {
         self.warnings.extend(find_obstacle(owner, new, old, differences.as_deref()).map(|cause| {
             format!("irreversible while {owner} has a record that the new module wrote: in a rollback, {cause}")
         }));
-        for difference in differences.iter().flatten().filter(|_| can_have_live_records(new, owner))
-        {
-            if let Effect::PreservedField(_, holder) = difference.effect
-                && !check.has_fixed_identity(owner, old, holder)?
-            {
-                self.warnings.push(format!(
-                    "a rollback needs a rebuild once a record of {owner} uses an added field, because {}",
-                    describe_misplaceable_field(difference)
-                ));
-                break;
-            }
-        }
+        let mut differences =
+            differences.iter().flatten().filter(|_| can_have_live_records(new, owner));
+        let uncarried =
+            differences.find(|difference| matches!(difference.effect, Effect::UncarriedField(_)));
+        self.warnings.extend(uncarried.map(|difference| {
+            format!(
+                "a rollback needs a rebuild once a record of {owner} uses an added field, because {}",
+                describe_uncarried_field(difference)
+            )
+        }));
         Ok(())
     }
 

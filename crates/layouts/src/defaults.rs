@@ -101,7 +101,7 @@ pub fn compare_defaults(
         )?;
         let (values, node) = (ValueInterpreter::new(new.get_layouts()), Node::new(new_field.value));
         // The old module reads no added field, but one may be the replacement of a removed field.
-        if is_complete && !has_unknown_fields(&values, node, &old_value) {
+        if is_complete && !values.has_unknown_fields(node, &old_value) {
             values.remove_added_fields(node, &old_value, &mut new_value);
         }
         if values.encode_canonically(node, &old_value)
@@ -120,14 +120,6 @@ pub fn has_trapping_default(
     budget: &Budget,
 ) -> Result<bool, TooComplex> {
     Ok(find_declaration(module, field, budget)?.is_some_and(str::is_empty))
-}
-
-/// Whether `item` has a field that the type `node` does not declare, at any depth.
-fn has_unknown_fields<'a>(values: &ValueInterpreter<'a>, node: Node<'a>, item: &Item) -> bool {
-    let node = values.resolve_node(node);
-    !values.list_unknown_fields(node, item).is_empty()
-        || (values.list_parts(node, item).into_iter())
-            .any(|part| has_unknown_fields(values, part.node, part.position.select_part(item)))
 }
 
 /// Adds the defaults that `module` declares for the absent fields of `item`, at every depth. Returns

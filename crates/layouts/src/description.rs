@@ -1,7 +1,6 @@
 //! A module's manifest and layouts, indexed by name.
 
 use std::{
-    cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
     sync::Arc,
@@ -16,7 +15,7 @@ use vatwork_abi::{
 };
 use vatwork_types::manifest::is_of_old_sdk;
 
-use super::{Budget, TooComplex, inference::infer_layouts, paths::collect_movable_types};
+use super::{Budget, TooComplex, inference::infer_layouts};
 
 /// Parsing a text costs this many times as much as comparing it.
 const INFERENCE_WEIGHT: usize = 4;
@@ -55,15 +54,6 @@ impl ModuleLayouts {
             && !self.layouts.has_default_values()
             && self.iter_fields().any(needs_value)
     }
-
-    /// The names of the fields that may not read as zero or empty if they are absent.
-    pub fn iter_fields_with_other_defaults(&self) -> impl Iterator<Item = &str> {
-        let fields = self.iter_fields().filter(|field| {
-            matches!(self.layouts.get_type(field.value), Type::Optional(_))
-                || (self.is_declared && field.default == FieldDefault::Custom)
-        });
-        fields.map(|field| field.name.as_str())
-    }
 }
 
 pub struct ModuleDescription {
@@ -74,8 +64,6 @@ pub struct ModuleDescription {
     record_indexes: BTreeMap<SchemaOwner, usize>,
     /// The result of [`Layouts::iter_handle_values`].
     handle_values: BTreeMap<TypeIndex, TypeIndex>,
-    /// Indexed by `counts_paths`.
-    movable_types: [OnceCell<BTreeSet<TypeIndex>>; 2],
 }
 
 /// How a module decodes the records of one schema version.
@@ -128,14 +116,7 @@ impl ModuleDescription {
             }
         };
         let handle_values = layouts.layouts.iter_handle_values().collect();
-        Ok(Self {
-            hash,
-            manifest,
-            layouts,
-            record_indexes,
-            handle_values,
-            movable_types: Default::default(),
-        })
+        Ok(Self { hash, manifest, layouts, record_indexes, handle_values })
     }
 
     pub fn has_declared_layouts(&self) -> bool {
@@ -152,13 +133,6 @@ impl ModuleDescription {
 
     pub fn get_type(&self, index: TypeIndex) -> &Type {
         self.get_layouts().get_type(index)
-    }
-
-    /// Whether a stored value of the type `index` has no location that identifies it.
-    pub fn is_movable(&self, index: TypeIndex, counts_paths: bool) -> bool {
-        self.movable_types[usize::from(counts_paths)]
-            .get_or_init(|| collect_movable_types(self, counts_paths))
-            .contains(&index)
     }
 
     /// The type of the values of the collection `handle`, if its entry schema omits a part of it.

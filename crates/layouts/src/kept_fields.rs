@@ -51,9 +51,7 @@ impl KeptFields {
     /// `difference` is between a live record of `writer` and the new module.
     pub fn add_field(&mut self, writer: &ModuleDescription, difference: &Difference) {
         let field = match difference.effect {
-            Effect::PreservedField(id, holder) | Effect::CarriedField(id, holder) => {
-                ((holder, false), id)
-            }
+            Effect::CarriedField(id, holder) => ((holder, false), id),
             Effect::IgnoredField(id, holder) => ((holder, true), id),
             _ => return,
         };

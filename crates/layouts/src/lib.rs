@@ -15,8 +15,7 @@
 //! | `hidden_promises` | The check of stored promises whose types a module does not declare. |
 //! | `hidden_types`, `stored_keys` | The checks of the types that a module without layouts hides. |
 //! | [`sample`] | The stored records that a check has read. |
-//! | [`values`] | The parts of a decoded record. |
-//! | [`unknown_fields`] | Keeps the fields that the running module neither knows nor carries. |
+//! | `values` | The parts of a decoded record. |
 
 pub mod comparison;
 pub mod compatibility;
@@ -36,8 +35,7 @@ pub mod stamps;
 mod stored_keys;
 #[cfg(test)]
 mod test_support;
-pub mod unknown_fields;
-pub mod values;
+mod values;
 
 use std::{cell::Cell, collections::BTreeSet, rc::Rc};
 

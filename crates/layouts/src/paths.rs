@@ -3,8 +3,7 @@
 use std::{collections::BTreeSet, iter::successors};
 
 use vatwork_abi::{
-    SchemaOwner,
-    layout::{CollectionType, Type, TypeIndex},
+    layout::{Type, TypeIndex},
     limits::MAX_NESTING_DEPTH,
 };
 
@@ -66,36 +65,4 @@ fn iter_wrapped_types(module: &ModuleDescription, index: TypeIndex) -> impl Iter
         _ => None,
     });
     types.take(MAX_NESTING_DEPTH)
-}
-
-/// The types whose values no object or key identifies: those that `module` stores in a sequence or
-/// in a queue, and with `counts_paths`, those at several paths from its kinds and handlers.
-pub fn collect_movable_types(
-    module: &ModuleDescription,
-    counts_paths: bool,
-) -> BTreeSet<TypeIndex> {
-    let find_value_type = |owner: &SchemaOwner| Some(module.find_record(owner)?.1.value);
-    let roots = module.iter_owners().filter(|owner| !matches!(owner, SchemaOwner::Entry(_)));
-    let mut pending = Vec::from_iter(roots.filter_map(find_value_type).map(|root| (root, false)));
-    let (mut visited, mut movable) = (BTreeSet::new(), BTreeSet::new());
-    while let Some((index, is_in_movable)) = pending.pop() {
-        let is_movable = is_in_movable || (counts_paths && visited.contains(&index));
-        let types = if is_movable { &mut movable } else { &mut visited };
-        if !types.insert(index) {
-            continue;
-        }
-        match module.get_type(index) {
-            Type::Collection(CollectionType { key, entry_schema: Some(name), .. }) => {
-                let entry = find_value_type(&SchemaOwner::Entry(name.clone()));
-                pending.extend(entry.map(|entry| (entry, is_movable || key.is_none())));
-            }
-            container => {
-                let is_sequence =
-                    matches!(container, Type::Sequence(_) | Type::Set(_) | Type::Array { .. });
-                let parts = list_stored_parts(container).into_iter();
-                pending.extend(parts.map(|part| (part, is_movable || is_sequence)));
-            }
-        }
-    }
-    movable
 }

@@ -13,8 +13,7 @@ use vatwork_abi::{
     layout::{HandlerInputLayout, Type},
 };
 
-use self::rollbacks::MergedFields;
-pub use self::rollbacks::describe_misplaceable_field;
+pub use self::rollbacks::describe_uncarried_field;
 use super::{
     Budget, TooComplex,
     comparison::{
@@ -123,7 +122,7 @@ pub fn describe_record_difference(difference: &Difference) -> String {
 
 fn iter_lost_fields(differences: &[Difference]) -> impl Iterator<Item = (MemberId, &Difference)> {
     differences.iter().filter_map(|difference| match difference.effect {
-        Effect::PreservedField(field, _)
+        Effect::UncarriedField(field)
         | Effect::CarriedField(field, _)
         | Effect::DiscardedField(field) => Some((field, difference)),
         _ => None,
@@ -236,8 +235,8 @@ pub struct RecordLayouts {
 struct RecordVerdict {
     problems: Vec<String>,
     warnings: Vec<String>,
-    /// The schemas of which the kernel must keep fields.
-    merged_owners: BTreeMap<SchemaOwner, MergedFields>,
+    /// The fields that the pending outcomes of each handler may have, and that the new module ignores.
+    ignored_fields: BTreeMap<SchemaOwner, KeptFields>,
     /// The kernel does not see these move, so any record that can hold their struct may have them.
     carried_fields: KeptFields,
     extended: Modules,
@@ -312,48 +311,26 @@ impl RecordCheck<'_> {
                      the outcomes that its pending watchers await"
                 ));
             }
-            let misplaceable = self.list_misplaceable_fields(owner, writer, &differences)?;
             let unproven = self.list_unproven_members(owner, writer, &differences)?;
-            let needs_records = !misplaceable.is_empty() || !unproven.is_empty();
-            let collect_used_members = |skips_root| match writer.find_record(owner) {
-                Some((_, layout)) if needs_records && writer.has_declared_layouts() => {
-                    let records = ((schema, stamp.number), count);
-                    (self.get_sample)().collect_used_members(
-                        records,
-                        (writer, layout.value),
-                        skips_root,
-                        self.budget,
-                    )
+            let used_members = match writer.find_record(owner) {
+                Some((_, layout)) if !unproven.is_empty() && writer.has_declared_layouts() => {
+                    let (records, value) =
+                        (((schema, stamp.number), count), (&**writer, layout.value));
+                    (self.get_sample)().collect_used_members(records, value, self.budget)?
                 }
-                _ => Ok(None),
+                _ => None,
             };
-            let used_members = collect_used_members(false)?;
-            // The root keeps the fields of its own struct, so only the other objects must not use them.
-            let is_root_kind = *owner == SchemaOwner::Kind(self.new.manifest.root_kind.clone());
-            let non_root_members = if is_root_kind && !misplaceable.is_empty() {
-                collect_used_members(true)?
-            } else {
-                None
-            };
-            let is_used = |member, used: &Option<BTreeSet<_>>| {
-                used.as_ref().is_none_or(|used| used.contains(&member))
+            let may_be_used = |member| {
+                unproven.contains(&member)
+                    && used_members.as_ref().is_none_or(|used| used.contains(&member))
             };
             let inherited = self.list_inherited_differences(owner, writer, &differences)?;
             for difference in &differences {
                 let cause = describe_record_difference(difference);
                 match difference.effect {
-                    Effect::Breaks(Cause::Member(member))
-                        if !unproven.contains(&member) || !is_used(member, &used_members) => {}
-                    Effect::PreservedField(field, holder) if misplaceable.contains(&field) => {
-                        let skips_root =
-                            is_root_kind && self.is_only_outermost(owner, self.new, holder)?;
-                        let used = if skips_root { &non_root_members } else { &used_members };
-                        if is_used(field, used) {
-                            causes.push(describe_misplaceable_field(difference));
-                        } else if skips_root {
-                            verdict.warnings.push(self.describe_kept_field(owner, difference));
-                        }
-                    }
+                    Effect::Breaks(Cause::Member(member)) | Effect::UncarriedField(member)
+                        if !may_be_used(member) => {}
+                    Effect::UncarriedField(_) => causes.push(describe_uncarried_field(difference)),
                     _ if difference.breaks_awaited_value() && inherited.contains(difference) => {}
                     Effect::Breaks(_) | Effect::ReinterpretsMessages => causes.push(cause),
                     Effect::BreaksCallers if !self.allows_broken_callers => {
@@ -364,9 +341,6 @@ impl RecordCheck<'_> {
                     }
                     Effect::DiscardedField(_) => {
                         verdict.warnings.push(format!("irreversible for {owner}: {cause}"))
-                    }
-                    Effect::PreservedField(..) => {
-                        verdict.warnings.push(self.describe_kept_field(owner, difference))
                     }
                     // Keys change without a write to the record that holds their collection.
                     Effect::AddedKeyVariant => updated.modules.push(self.new.hash),
@@ -379,7 +353,7 @@ impl RecordCheck<'_> {
             causes.extend(self.find_added_receiver(owner, writer)?);
             causes.extend(list_changed_readings(owner, writer, self)?);
             causes.extend(self.find_replaced_field(owner, writer, &differences)?);
-            causes.extend(self.find_ambiguous_encoding(owner, writer, &differences)?);
+            causes.extend(self.find_ambiguous_encoding(writer, &differences)?);
             let is_superseded = self.is_equivalent(owner, writer, &differences)
                 && !self.may_remove_receiver(owner, writer)?;
             updated.modules.push(if is_superseded { self.new.hash } else { *hash });
@@ -533,7 +507,7 @@ impl RecordCheck<'_> {
     ) -> Result<Option<Writer>> {
         let Some((schema, layout)) = self.new.find_record(owner) else { return Ok(None) };
         self.budget.add_steps(stamps.stamps.len())?;
-        let RecordVerdict { carried_fields, merged_owners, extended, .. } = verdict;
+        let RecordVerdict { carried_fields, ignored_fields, extended, .. } = verdict;
         let is_transient = (self.new.find_kind(owner))
             .is_some_and(|(kind, _)| kind.durability == Durability::Transient);
         let mut extend_layouts = |fields: &KeptFields| -> Result<Vec<ModuleHash>> {
@@ -548,8 +522,8 @@ impl RecordCheck<'_> {
         let has_carried_fields = !modules.is_empty();
         modules.push(self.new.hash);
         let mut merged_number = None;
-        if let Some(merged) = merged_owners.get(owner) {
-            let merged = [&extend_layouts(&merged.fields)?[..], &merged.modules, &modules].concat();
+        if let Some(fields) = ignored_fields.get(owner) {
+            let merged = [&extend_layouts(fields)?[..], &modules].concat();
             merged_number = Some(stamps.intern_stamp(schema.version, merged, true));
         }
         let reader = self.new.find_reader(owner, schema.version, self.budget)?;

@@ -18,19 +18,12 @@ pub(super) const RECORD_BYTES_PER_STEP: usize = 4;
 pub struct RecordSample {
     /// By schema and stamp number.
     records: BTreeMap<(SchemaIndex, u32), Vec<Record>>,
-    /// The key in `records` whose first record is the root.
-    root_stamp: Option<(SchemaIndex, u32)>,
     /// The keys of durable collections, each with its entry schema and its collection.
     pub keys: Vec<(Option<SchemaIndex>, LocalName, Vec<u8>)>,
     pub has_all_keys: bool,
 }
 
 impl RecordSample {
-    pub fn from_root(schema: SchemaIndex, root: Record) -> Self {
-        let stamp = (schema, root.schema_version);
-        Self { records: [(stamp, vec![root])].into(), root_stamp: Some(stamp), ..Self::default() }
-    }
-
     pub fn add_record(&mut self, schema: SchemaIndex, record: Record) {
         self.records.entry((schema, record.schema_version)).or_default().push(record);
     }
@@ -41,13 +34,12 @@ impl RecordSample {
         &self,
         (stamp, count): ((SchemaIndex, u32), u64),
         (writer, value_type): (&ModuleDescription, TypeIndex),
-        skips_root: bool,
         budget: &Budget,
     ) -> Result<Option<BTreeSet<MemberId>>, TooComplex> {
         let records = self.records.get(&stamp).filter(|records| records.len() as u64 == count);
         let Some(records) = records else { return Ok(None) };
         let (values, mut used) = (ValueInterpreter::new(writer.get_layouts()), BTreeSet::new());
-        for record in &records[usize::from(skips_root && self.root_stamp == Some(stamp))..] {
+        for record in records {
             budget.add_steps(record.value.body.len() / RECORD_BYTES_PER_STEP)?;
             let Ok(mut body) = decode_value(&record.value) else { return Ok(None) };
             values.collect_used_members(Node::new(value_type), select_value(&mut body), &mut used);

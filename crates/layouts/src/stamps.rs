@@ -22,8 +22,9 @@ pub struct Stamps {
     pub module: ModuleHash,
     /// By [`SchemaIndex`].
     pub schemas: Vec<SchemaStamps>,
-    /// Whether the kernel preserves the fields of any schema for that module.
-    pub has_unknown_fields: bool,
+    /// Only releases 0.2 and 0.3 set it: they added the fields that the module lacks to the records
+    /// that it wrote.
+    pub keeps_fields_in_place: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,15 +52,28 @@ pub struct Writer {
     pub is_handler: bool,
     pub version: u32,
     pub number: u32,
-    /// The stamp of a record to which the kernel has added unknown fields, if it adds any.
+    /// The stamp of a migrated context whose outcomes may have fields that the module ignores. With
+    /// [`Stamps::keeps_fields_in_place`], also that of a record to which the kernel added fields.
     pub merged_number: Option<u32>,
 }
 
 impl Stamps {
     pub fn new(module: ModuleHash, schemas: Vec<SchemaStamps>) -> Self {
-        let mut writers = schemas.iter().filter_map(|schema| schema.writer);
-        let has_unknown_fields = writers.any(|writer| writer.merged_number.is_some());
-        Self { module, schemas, has_unknown_fields }
+        Self { module, schemas, keeps_fields_in_place: false }
+    }
+
+    /// Whether a live record may have a field that the running module would drop in a rewrite.
+    pub fn has_fields_in_place(&self, counts: &RecordCounts) -> bool {
+        self.keeps_fields_in_place
+            && self
+                .iter_live_stamps(counts)
+                .any(|(schema, stamp, _)| self.find_merged_number(schema, stamp).is_some())
+    }
+
+    /// The stamp that a record with `stamp` must have after a migration, unless it is the usual one.
+    pub fn find_merged_number(&self, schema: SchemaIndex, stamp: &Stamp) -> Option<u32> {
+        let number = self.find_writer(schema)?.merged_number?;
+        (stamp.has_unknown_fields || stamp.number == number).then_some(number)
     }
 
     /// Each stamp that has live records, with their count.

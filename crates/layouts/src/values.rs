@@ -23,13 +23,11 @@ pub struct Node<'a> {
     pub index: TypeIndex,
     /// The field of a struct that holds its enum's tag.
     tag: Option<&'a str>,
-    /// Whether it is inside a sequence or a map's key, where it has no stable path.
-    is_movable: bool,
 }
 
 impl Node<'_> {
     pub fn new(index: TypeIndex) -> Self {
-        Self { index, tag: None, is_movable: false }
+        Self { index, tag: None }
     }
 }
 
@@ -69,14 +67,6 @@ pub struct Part<'a> {
     pub position: Position,
     /// The index of its field, its variant or its position in a tuple.
     member_index: Option<usize>,
-}
-
-/// Identifies a part of a value across writes.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub enum PathSegment {
-    Member(usize),
-    /// The value under this key.
-    Value(Content),
 }
 
 pub struct ValueInterpreter<'a> {
@@ -142,22 +132,15 @@ impl<'a> ValueInterpreter<'a> {
         let variant_index = self.find_member(node.index, name)?;
         let payload =
             definition.variants[variant_index].payload.zip(position).map(|(index, position)| {
-                Part {
-                    node: Node { index, tag, ..node },
-                    position,
-                    member_index: Some(variant_index),
-                }
+                Part { node: Node { index, tag }, position, member_index: Some(variant_index) }
             });
         Some((variant_index, payload))
     }
 
     /// The parts of `item` that the resolved type `node` knows.
     pub fn list_parts(&self, node: Node<'a>, item: &Item) -> Vec<Part<'a>> {
-        let create_part = |index, position, member_index, is_movable: bool| Part {
-            node: Node { index, tag: None, is_movable: is_movable || node.is_movable },
-            position,
-            member_index,
-        };
+        let create_part =
+            |index, position, member_index| Part { node: Node::new(index), position, member_index };
         match (self.layouts.get_type(node.index), item) {
             (Type::Enum(definition), _) => Vec::from_iter(
                 self.find_variant(definition, node, item).and_then(|(_, payload)| payload),
@@ -169,21 +152,18 @@ impl<'a> ValueInterpreter<'a> {
                         definition.fields[field].value,
                         Position::Child(index),
                         Some(field),
-                        false,
                     ))
                 });
                 parts.collect()
             }
             (Type::Tuple(types), Item::Array(elements)) => (types.iter().zip(0..elements.len()))
-                .map(|(element, index)| {
-                    create_part(*element, Position::Child(index), Some(index), false)
-                })
+                .map(|(element, index)| create_part(*element, Position::Child(index), Some(index)))
                 .collect(),
             (Type::Map { key, value }, Item::Map(entries)) => (0..entries.len())
                 .flat_map(|index| {
                     [
-                        create_part(*key, Position::Key(index), None, true),
-                        create_part(*value, Position::Child(index), None, false),
+                        create_part(*key, Position::Key(index), None),
+                        create_part(*value, Position::Child(index), None),
                     ]
                 })
                 .collect(),
@@ -191,28 +171,10 @@ impl<'a> ValueInterpreter<'a> {
                 Type::Sequence(element) | Type::Set(element) | Type::Array { element, .. },
                 Item::Array(elements),
             ) => (0..elements.len())
-                .map(|index| create_part(*element, Position::Child(index), None, true))
+                .map(|index| create_part(*element, Position::Child(index), None))
                 .collect(),
             _ => Vec::new(),
         }
-    }
-
-    /// The parts of `item` that have a stable path and can hold a struct.
-    pub fn index_parts(&self, node: Node<'a>, item: &Item) -> BTreeMap<PathSegment, Part<'a>> {
-        let parts = self.list_parts(node, item);
-        let indexed = parts.iter().enumerate().filter(|(_, part)| {
-            !part.node.is_movable && is_container(part.position.select_part(item))
-        });
-        let indexed = indexed.map(|(index, part)| {
-            let segment = part.member_index.map(PathSegment::Member).unwrap_or_else(|| {
-                let key = parts[index - 1];
-                PathSegment::Value(
-                    self.encode_canonically(key.node, key.position.select_part(item)),
-                )
-            });
-            (segment, *part)
-        });
-        indexed.collect()
     }
 
     fn is_unknown_field(&self, node: Node, name: &Item) -> bool {
@@ -221,18 +183,12 @@ impl<'a> ValueInterpreter<'a> {
             && self.find_member(node.index, name).is_none()
     }
 
-    /// The fields of `item` that the resolved type `node` does not know.
-    pub fn list_unknown_fields<'i>(
-        &self,
-        node: Node,
-        item: &'i Item,
-    ) -> Vec<(&'i String, &'i Item)> {
-        let Item::Map(entries) = item else { return Vec::new() };
-        let fields = entries.iter().filter_map(|(name, value)| match name {
-            Item::Text(text) if self.is_unknown_field(node, name) => Some((text, value)),
-            _ => None,
-        });
-        fields.collect()
+    /// Whether `item` has a field that the type `node` does not declare, at any depth.
+    pub fn has_unknown_fields(&self, node: Node<'a>, item: &Item) -> bool {
+        let node = self.resolve_node(node);
+        matches!(item, Item::Map(entries) if entries.iter().any(|(name, _)| self.is_unknown_field(node, name)))
+            || (self.list_parts(node, item).into_iter())
+                .any(|part| self.has_unknown_fields(part.node, part.position.select_part(item)))
     }
 
     /// The fields that a compatible module would not omit as empty, by index.
@@ -361,11 +317,7 @@ impl<'a> ValueInterpreter<'a> {
     }
 }
 
-pub fn is_container(item: &Item) -> bool {
-    matches!(item, Item::Map(_) | Item::Array(_))
-}
-
-pub fn is_empty_value(item: &Item) -> bool {
+fn is_empty_value(item: &Item) -> bool {
     match item {
         Item::Null | Item::Bool(false) | Item::Unsigned(0) => true,
         Item::Float(value) => value.to_bits() == 0,

@@ -12,7 +12,10 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use vatwork_abi::{
     codec::*,
-    layout::{Layouts, MethodLayout, NamedType, RecordLayout, Type},
+    layout::{
+        Field, FieldDefault, Layouts, MethodLayout, NamedType, RecordLayout, StructType, Type,
+        UnknownFieldHandling,
+    },
     *,
 };
 use vatwork_types::{engine::*, hash_module};
@@ -265,7 +268,7 @@ pub fn to_record(data: impl Serialize) -> Record {
     Record { schema_version: 1, value: to_value(data) }
 }
 
-/// Declares that every record and message of `manifest` may hold any value.
+/// Declares that every record, parameter and result of `manifest` may hold any value.
 fn create_untyped_layouts(manifest: &Manifest) -> Layouts {
     let mut layouts = Layouts::default();
     let body = layouts.add_type(Type::Scalar(Type::ANY_VALUE.into()));
@@ -276,8 +279,26 @@ fn create_untyped_layouts(manifest: &Manifest) -> Layouts {
         layouts.records.push(RecordLayout { value, input: None });
     }
     layouts.add_receivers(manifest.handlers.iter().map(|_| false));
-    let method = MethodLayout { parameters: body, result: body, error: None };
-    layouts.methods = manifest.kinds.iter().map(|kind| vec![method; kind.methods.len()]).collect();
+    for kind in &manifest.kinds {
+        let methods = kind.methods.iter().map(|method| {
+            let fields = method.parameters.iter().map(|parameter| Field {
+                name: parameter.name.clone(),
+                aliases: Vec::new(),
+                value: body,
+                default: if parameter.is_optional {
+                    FieldDefault::TypeDefault
+                } else {
+                    FieldDefault::Required
+                },
+                is_omitted_if_empty: false,
+            });
+            let (fields, unknown_fields) = (fields.collect(), UnknownFieldHandling::Ignore);
+            let parameters = layouts.add_type(Type::Struct(StructType { fields, unknown_fields }));
+            MethodLayout { parameters, result: body, error: None }
+        });
+        let methods = methods.collect();
+        layouts.methods.push(methods);
+    }
     layouts
 }
 

@@ -32,6 +32,8 @@ pub struct Contract {
     traded_shares: u128,
     subscribers: Subscribers<Option<Price>>,
     audit_log: AuditLogRef,
+    /// Keeps the fields of later versions through a rollback.
+    unknown: UnknownFields,
 }
 
 /// The arguments of [`Contract`]'s first `start`.
@@ -86,6 +88,7 @@ impl Contract {
             traded_shares: 0,
             subscribers: Subscribers::default(),
             audit_log: AuditLog::default().export(),
+            unknown: UnknownFields::default(),
         }
     }
 

@@ -31,6 +31,8 @@ pub struct Escrow {
     retry_policy: RetryPolicy,
     permit_store: PermitStoreRef,
     audit_log: AuditLogRef,
+    /// Keeps the fields of later versions through a rollback.
+    unknown: UnknownFields,
 }
 
 /// The arguments of [`Escrow`]'s first `start`.
@@ -93,6 +95,7 @@ impl Escrow {
             retry_policy,
             permit_store: PermitStore::default().export(),
             audit_log: AuditLog::default().export(),
+            unknown: UnknownFields::default(),
         }
     }
 

@@ -98,7 +98,12 @@ impl Kernel {
             Poll::Ready(Ok(module)) => {
                 let manifest = module.get_manifest().clone();
                 let stamps = self.store.get(StampsKey(component)).cloned();
-                let version = Version { incarnation, manifest, schemas, stamps, layouts: None };
+                if stamps.as_ref().is_some_and(|stamps| stamps.keeps_fields_in_place)
+                    && let Some(reason) = self.find_obsolescence(component)
+                {
+                    return self.suspend_after_trap(component, reason);
+                }
+                let version = Version { incarnation, manifest, schemas, stamps };
                 if self.is_restore_hook_due(component) {
                     return self.start_restore_hook(component, lane, &module, version);
                 }

@@ -84,8 +84,11 @@ fn search_page<K: Key>(
         };
         (!is_current).then(|| {
             range.start = key.to_bytes();
+            let merged_number = version.stamps.as_ref().and_then(|stamps| {
+                stamps.find_merged_number(schema, stamps.find_stamp(schema, &record)?)
+            });
             let record = version.restore_schema_version(Some(schema), store.inline_record(record));
-            (MigrationTarget { location, schema, current_version }, record)
+            (MigrationTarget { location, schema, current_version, merged_number }, record)
         })
     })
 }

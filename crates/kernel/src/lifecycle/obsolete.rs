@@ -19,12 +19,19 @@ use crate::{
     identity::HolderId,
     storage::{
         rows::{Component, Status},
-        schema::{ComponentKey, LayoutsKey, ManifestKey, ModuleUseKey, StampsKey},
+        schema::{ComponentKey, LayoutsKey, ManifestKey, ModuleUseKey, StampsKey, UsageKey},
     },
 };
 
 /// For each cause, in the result of [`list_obsolete_components`].
 const MAX_LISTED_COMPONENT_COUNT: usize = 10;
+
+fn describe_fields_in_place(module: ModuleHash) -> String {
+    format!(
+        "module={module} was rolled back to before 0.4, and lacks fields that its records may hold: \
+         upgrade to a module that declares them, or whose structs have an UnknownFields member"
+    )
+}
 
 fn is_old_module(manifest: Option<&Manifest>, layouts: Option<&ModuleLayouts>) -> bool {
     let layouts = layouts.map(|stored| &stored.layouts);
@@ -40,8 +47,16 @@ impl Kernel {
     pub(crate) fn find_obsolescence(&mut self, component: HolderId) -> Option<String> {
         let module = self.store.get_component(component).module;
         let layouts = self.store.get(LayoutsKey(module)).cloned();
-        is_old_module(self.store.get(ManifestKey(module)), layouts.as_deref())
-            .then(|| describe_old_module(module))
+        if is_old_module(self.store.get(ManifestKey(module)), layouts.as_deref()) {
+            return Some(describe_old_module(module));
+        }
+        let stamps = self
+            .store
+            .get(StampsKey(component))
+            .filter(|stamps| stamps.keeps_fields_in_place)?
+            .clone();
+        (stamps.has_fields_in_place(&self.store.get_usage(component).live.records))
+            .then(|| describe_fields_in_place(module))
     }
 }
 
@@ -74,7 +89,13 @@ fn collect_causes(reader: &dyn StateReader) -> BTreeMap<HolderId, String> {
         }
     });
     let mut causes = BTreeMap::new();
-    visit_rows(reader, |StampsKey(holder), _| {
+    visit_rows(reader, |StampsKey(holder), stamps| {
+        if stamps.keeps_fields_in_place
+            && read_row(reader, UsageKey(holder))
+                .is_some_and(|usage| stamps.has_fields_in_place(&usage.live.records))
+        {
+            causes.insert(holder, describe_fields_in_place(stamps.module));
+        }
         if !unattributed_uses.is_empty()
             && let Some(row) = read_row(reader, ComponentKey(holder))
         {

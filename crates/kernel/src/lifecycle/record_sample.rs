@@ -59,10 +59,10 @@ pub(super) fn read_record_sample(
     component: HolderId,
     root_kind: SchemaIndex,
 ) -> RecordSample {
-    let sample = match find_root_record(store, component).cloned() {
-        Some(root) => RecordSample::from_root(root_kind, store.inline_record(root)),
-        None => RecordSample::default(),
-    };
+    let mut sample = RecordSample::default();
+    if let Some(root) = find_root_record(store, component).cloned() {
+        sample.add_record(root_kind, store.inline_record(root));
+    }
     let mut reader = SampleReader { store, sample, byte_count: 0 };
     let elements = KeyRange::from_prefix::<ElementKey>((component, DURABLE));
     reader.sample.has_all_keys =

@@ -39,7 +39,7 @@ use crate::{
 pub struct StartPlan {
     pub module: ModuleHash,
     verdict: Verdict,
-    extended_layouts: Modules,
+    descriptions: Modules,
     is_dry_run: bool,
     /// When the old version stopped receiving deliveries.
     pause_start: MonotonicTime,
@@ -120,19 +120,14 @@ impl Kernel {
                 "a proof in the arguments would overtake queued messages or results".into();
             return Err(ServiceError::StartFailed { message });
         }
-        let AcceptedModule { version, verdict, extended_layouts } =
+        let AcceptedModule { version, verdict, descriptions } =
             self.check_module(component, hash, &**module, options)?;
         let mut transaction = self.begin_transaction(component, version);
         let event = self.open_scope(&mut transaction).import_start(get_slot_indexes(arguments));
         let event = event.map_err(|message| ServiceError::InvalidModule { message })?;
         let (is_dry_run, pause_start) = (options.dry_run, self.now.monotonic);
-        let plan = Box::new(StartPlan {
-            module: hash,
-            verdict,
-            extended_layouts,
-            is_dry_run,
-            pause_start,
-        });
+        let plan =
+            Box::new(StartPlan { module: hash, verdict, descriptions, is_dry_run, pause_start });
         // A spawn pauses no old version, so it has the limits of any delivery.
         let module = match transaction.get_version().incarnation {
             1 => module.clone(),
@@ -202,7 +197,7 @@ impl Kernel {
     fn switch_version(&mut self, component: HolderId, plan: &StartPlan, version: &Version) {
         self.adjust_module_use(plan.module, 1);
         self.update_restore_hook(component, &version.manifest);
-        self.store_description(component, plan.module, version, &plan.extended_layouts);
+        self.store_description(component, version, &plan.descriptions);
         let row = self.store.get_component_mut(component);
         let old_module = std::mem::replace(&mut row.module, plan.module);
         let ended_incarnation = std::mem::replace(&mut row.incarnation, version.incarnation);

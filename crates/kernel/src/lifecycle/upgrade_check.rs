@@ -39,8 +39,8 @@ const STEP_COST_NS: u64 = 50;
 pub struct AcceptedModule {
     pub version: Version,
     pub verdict: Verdict,
-    /// The extended layouts that the stamps of `version` name, and that may not be stored yet.
-    pub extended_layouts: Modules,
+    /// The module, and the extended layouts that the stamps of `version` name. They may not be stored yet.
+    pub descriptions: Modules,
 }
 
 fn truncate_sentences(sentences: &mut Vec<String>, max_count: usize) {
@@ -99,16 +99,9 @@ impl Kernel {
         self.store_default_values(hash, &manifest);
         let row = self.store.get_component(component);
         let (incarnation, schemas) = (row.incarnation + 1, extend_schemas(&row.schemas, &manifest));
-        let layouts = match self.store.get(LayoutsKey(hash)) {
-            Some(layouts) => Some(layouts.clone()),
-            None => manifest.layouts.clone().map(ModuleLayouts::from_declaration),
-        };
-        let version = Version { incarnation, manifest, schemas, stamps: None, layouts };
-        let mut module = AcceptedModule {
-            version,
-            verdict: Verdict::default(),
-            extended_layouts: Modules::new(),
-        };
+        let version = Version { incarnation, manifest, schemas, stamps: None };
+        let mut module =
+            AcceptedModule { version, verdict: Verdict::default(), descriptions: Modules::new() };
         let budget = Budget::default();
         if let Err(TooComplex) =
             self.compare_modules(component, hash, &mut module, options, &budget)
@@ -137,10 +130,13 @@ impl Kernel {
         options: &UpgradeOptions,
         budget: &Budget,
     ) -> Result<(), TooComplex> {
-        let Version { manifest, schemas, layouts, .. } = &mut candidate.version;
-        let new = ModuleDescription::new(hash, manifest.clone(), layouts.take(), budget)?;
-        let new = Rc::new(new);
-        *layouts = Some(new.layouts.clone());
+        let Version { manifest, schemas, .. } = &candidate.version;
+        let layouts = match self.store.get(LayoutsKey(hash)) {
+            Some(layouts) => Some(layouts.clone()),
+            None => manifest.layouts.clone().map(ModuleLayouts::from_declaration),
+        };
+        let new = Rc::new(ModuleDescription::new(hash, manifest.clone(), layouts, budget)?);
+        candidate.descriptions.insert(hash, new.clone());
         let Some(running) = self.store.find_component(component).map(|row| row.module) else {
             candidate.version.stamps = Some(Rc::new(create_first_stamps(&new, schemas, budget)?));
             return Ok(());
@@ -193,7 +189,8 @@ impl Kernel {
         truncate_sentences(&mut verdict.problems, MAX_SENTENCE_COUNT);
         truncate_sentences(&mut verdict.changes, MAX_SENTENCE_COUNT);
         truncate_sentences(&mut verdict.warnings, MAX_WARNING_COUNT);
-        (candidate.verdict, candidate.extended_layouts) = (verdict, extended);
+        candidate.verdict = verdict;
+        candidate.descriptions.extend(extended);
         candidate.version.stamps = Some(Rc::new(stamps));
         Ok(())
     }
@@ -229,22 +226,16 @@ impl Kernel {
     pub(super) fn store_description(
         &mut self,
         component: HolderId,
-        hash: ModuleHash,
         version: &Version,
-        extended_layouts: &Modules,
+        descriptions: &Modules,
     ) {
-        let extended = extended_layouts.values();
-        let extended =
-            extended.map(|layout| (layout.hash, &layout.manifest, Some(&layout.layouts)));
-        for (hash, manifest, layouts) in
-            extended.chain([(hash, &version.manifest, version.layouts.as_ref())])
-        {
+        for (&hash, description) in descriptions {
             if self.store.get(ManifestKey(hash)).is_none() {
-                let manifest = Manifest { layouts: None, ..(**manifest).clone() };
+                let manifest = Manifest { layouts: None, ..(*description.manifest).clone() };
                 self.store.insert(ManifestKey(hash), manifest);
             }
-            if let Some(layouts) = layouts.filter(|_| self.store.get(LayoutsKey(hash)).is_none()) {
-                self.store.insert(LayoutsKey(hash), layouts.clone());
+            if self.store.get(LayoutsKey(hash)).is_none() {
+                self.store.insert(LayoutsKey(hash), description.layouts.clone());
             }
         }
         if let Some(stamps) = &version.stamps {

@@ -6,10 +6,7 @@ use vatwork_abi::{
     SchemaOwner, Value,
 };
 
-use super::{
-    Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name,
-    preservation::ElementAccess,
-};
+use super::{Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name};
 use crate::{
     delivery::{Purpose, dead_letters::truncate_text, routing::create_failure},
     identity::{Identity, Message, Sender, map_outcome, map_value},
@@ -31,6 +28,8 @@ pub struct MigrationTarget {
     pub location: RecordLocation,
     pub schema: SchemaIndex,
     pub current_version: u32,
+    /// The stamp that a context gets instead of the usual one.
+    pub merged_number: Option<u32>,
 }
 
 pub enum RecordLocation {
@@ -60,7 +59,6 @@ impl Scope<'_> {
             let component = Identity::Component(target.owner);
             return Err(Reason::Abandoned { component, incarnation: get_lifetime(target.name) });
         }
-        self.record_object_read(target.name);
         let entry = self.store.get(EntryKey(self.holder, target.name));
         let Some(Referent::Object(Object { kind, record })) = entry.map(|entry| &entry.referent)
         else {
@@ -139,9 +137,6 @@ impl Scope<'_> {
         let handler =
             get_schema_name(&self.transaction.version.schemas, watcher.handler).to_owned();
         let context = self.store.inline_record(watcher.context);
-        if let Some(reads) = &mut self.transaction.reads {
-            reads.context = Some((watcher.handler, context.clone()));
-        }
         let context =
             self.transaction.version.restore_schema_version(Some(watcher.handler), context);
         Ok(Event::Notification { handler, context, outcomes })
@@ -194,7 +189,7 @@ impl Scope<'_> {
             let value = self.export_result(value)?;
             self.stage_effect(Effect::Resolve(resolver, Ok(value)));
         }
-        self.preserve_unknown_fields()
+        Ok(())
     }
 
     /// A write that the guest made to the same record takes precedence.
@@ -212,15 +207,13 @@ impl Scope<'_> {
                 if changes.elements.get(name).is_some_and(|elements| elements.contains_key(key)) {
                     return Ok(());
                 }
-                // The kernel gave the guest this record, so the result derives from it.
-                if let Some(reads) = &mut self.transaction.reads {
-                    reads.record_access(Some(target.schema), *name, key, ElementAccess::Read);
-                }
                 self.put_element(*name, key.clone(), record).map(drop)
             }
             RecordLocation::Watcher(name) if changes.ended_timers.contains(name) => Ok(()),
             RecordLocation::Watcher(name) => {
                 self.check_record(Some(target.schema), &mut record)?;
+                // A watcher's stamp also describes the outcomes that it awaits.
+                record.schema_version = target.merged_number.unwrap_or(record.schema_version);
                 self.stage_effect(Effect::ReplaceContext(*name, record));
                 Ok(())
             }

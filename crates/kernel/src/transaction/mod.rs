@@ -8,7 +8,6 @@
 mod commit;
 mod envelope;
 mod messaging;
-mod preservation;
 mod privacy;
 mod quota;
 mod spill;
@@ -22,7 +21,6 @@ use std::{
 };
 
 pub use envelope::{MigrationTarget, RecordLocation};
-use preservation::ReadSet;
 use rustc_hash::FxHashMap;
 pub use translation::{
     check_method_name, check_name_kind, check_value_size, describe_unknown_name,
@@ -31,7 +29,7 @@ use vatwork_abi::{
     Incarnation, LocalName, LogLevel, Manifest, NameKind, Outcome, Record, SchemaOwner, Syscall,
     SyscallResult,
 };
-use vatwork_layouts::{description::ModuleLayouts, stamps::Stamps};
+use vatwork_layouts::stamps::Stamps;
 use vatwork_types::{
     ComponentId, TraceId,
     engine::{SyscallFlow, SyscallHandler},
@@ -68,8 +66,6 @@ pub struct Version {
     pub manifest: Arc<Manifest>,
     pub schemas: Rc<[SchemaOwner]>,
     pub stamps: Option<Rc<Stamps>>,
-    /// Present in a `start`, before which they may not be stored.
-    pub layouts: Option<Rc<ModuleLayouts>>,
 }
 
 impl Version {
@@ -201,8 +197,6 @@ pub struct Transaction {
     /// The first `start` has yet to write the root object.
     is_root_unwritten: bool,
     changes: Box<Changes>,
-    /// Present if stored records may hold fields that the module does not know.
-    reads: Option<Box<ReadSet>>,
     /// Present once the guest has finished, if its bodies are stored ahead of the commit.
     spill: Option<Box<spill::Spill>>,
     staged_count: usize,
@@ -220,8 +214,6 @@ impl Transaction {
         unix_us: u64,
         changes: Box<Changes>,
     ) -> Self {
-        let has_unknown_fields =
-            version.stamps.as_ref().is_some_and(|stamps| stamps.has_unknown_fields);
         Self {
             component,
             version,
@@ -234,7 +226,6 @@ impl Transaction {
             is_own_message: false,
             is_root_unwritten: false,
             changes,
-            reads: has_unknown_fields.then(Box::default),
             spill: None,
             staged_count: 0,
             staged_bytes: 0,

@@ -8,9 +8,7 @@ use vatwork_abi::{
     limits::MAX_KEY_BYTES,
 };
 
-use super::{
-    Scope, Staged, Trap, check_limit, check_name_kind, get_schema_name, preservation::ElementAccess,
-};
+use super::{Scope, Staged, Trap, check_limit, check_name_kind, get_schema_name};
 use crate::{
     names::{DURABLE, is_root},
     quota::get_value_bytes,
@@ -82,7 +80,6 @@ impl Scope<'_> {
         let Some(Object { kind, record: Some(record) }) = self.find_object(name)?.cloned() else {
             return Ok(SyscallResult::Absent);
         };
-        self.record_object_read(name);
         let record = self.store.inline_record(record);
         let record = self.transaction.version.restore_schema_version(Some(kind), record);
         let kind = get_schema_name(&self.transaction.version.schemas, kind).to_owned();
@@ -174,25 +171,16 @@ impl Scope<'_> {
         let Some(record) = self.find_element(name, &key)?.cloned() else {
             return Ok(SyscallResult::Absent);
         };
-        Ok(SyscallResult::Record(self.export_element(name, &key, record, ElementAccess::Read)?))
+        Ok(SyscallResult::Record(self.export_element(name, record)?))
     }
 
     /// Prepares an element's record for the guest.
-    fn export_element(
-        &mut self,
-        name: LocalName,
-        key: &[u8],
-        record: Record,
-        access: ElementAccess,
-    ) -> Result<Record, Trap> {
+    fn export_element(&mut self, name: LocalName, record: Record) -> Result<Record, Trap> {
         let record = self.store.inline_record(record);
         if self.transaction.version.stamps.is_none() {
             return Ok(record);
         }
         let schema = self.get_collection(name)?.get_counted_schema();
-        if let Some(reads) = &mut self.transaction.reads {
-            reads.record_access(schema, name, key, access);
-        }
         Ok(self.transaction.version.restore_schema_version(schema, record))
     }
 
@@ -205,9 +193,6 @@ impl Scope<'_> {
         let was_present = self.find_element(name, &key)?.is_some();
         let schema = self.get_collection(name)?.get_counted_schema();
         self.check_record(schema, &mut record)?;
-        if let Some(reads) = &mut self.transaction.reads {
-            reads.record_access(schema, name, &key, ElementAccess::Replaced);
-        }
         self.stage_element(name, key, Some(record), i64::from(!was_present))?;
         Ok(SyscallResult::Flag(was_present))
     }
@@ -220,7 +205,7 @@ impl Scope<'_> {
         let Some(record) = self.find_element(name, &key)?.cloned() else {
             return Ok(SyscallResult::Absent);
         };
-        let record = self.export_element(name, &key, record, ElementAccess::Removed)?;
+        let record = self.export_element(name, record)?;
         self.stage_element(name, key, None, -1)?;
         Ok(SyscallResult::Record(record))
     }
@@ -274,7 +259,7 @@ impl Scope<'_> {
             spilled_bytes - added_bytes < MAX_PAGE_BYTES
         });
         let entries = entries.map(|(key, record)| {
-            let record = self.export_element(name, &key, record, ElementAccess::Read)?;
+            let record = self.export_element(name, record)?;
             Ok((ByteBuf::from(key), record))
         });
         entries.collect::<Result<_, _>>().map(SyscallResult::Entries)

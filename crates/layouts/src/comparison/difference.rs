@@ -14,8 +14,8 @@ pub enum Effect {
     RenamedField(MemberId),
     /// The new module can write keys that the old type does not have.
     AddedKeyVariant,
-    /// The new type lacks this stored field, and the kernel keeps it in the struct of that index.
-    PreservedField(MemberId, TypeIndex),
+    /// The new type lacks this optional stored field, and would lose it if a record used it.
+    UncarriedField(MemberId),
     /// The new type lacks this stored field, and its struct of that index carries it.
     CarriedField(MemberId, TypeIndex),
     DiscardedField(MemberId),

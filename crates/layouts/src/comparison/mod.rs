@@ -19,9 +19,6 @@ use super::{Budget, TooComplex, description::ModuleDescription, members::MemberI
 
 type Result<T = ()> = std::result::Result<T, TooComplex>;
 
-pub const UNKNOWN_FIELDS_HINT: &str = "rebuild the module with an UnknownFields member in that struct \
-    (if it is a struct variant, first change it to a newtype variant that holds a struct)";
-
 pub const UNKNOWN_DEFAULT_HINT: &str =
     "keep the default, and confirm that it is unchanged with --allow-removed-methods";
 

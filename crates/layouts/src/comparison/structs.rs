@@ -3,8 +3,7 @@
 use vatwork_abi::layout::{Field, FieldDefault, StructType, Type, TypeIndex, UnknownFieldHandling};
 
 use super::{
-    Cause, Comparison, Context, Effect, MemberId, Result, Segment, UNKNOWN_FIELDS_HINT,
-    UnknownFieldPolicy, Usage,
+    Cause, Comparison, Context, Effect, MemberId, Result, Segment, UnknownFieldPolicy, Usage,
 };
 use crate::{defaults::has_default, description::ModuleDescription};
 
@@ -139,12 +138,6 @@ impl<'a> Comparison<'a> {
         use UnknownFieldPolicy::*;
         let Context { usage, is_distinct, .. } = self.get_context();
         let is_carried = new.unknown_fields == UnknownFieldHandling::Carry;
-        // An inferred layout repeats a type at each path, so a move between two could not be detected.
-        let counts_paths = !self.new.has_declared_layouts();
-        let is_movable = || {
-            self.new.is_movable(new_index, counts_paths)
-                || (counts_paths && self.old.is_movable(id.0, counts_paths))
-        };
         let refuse = |detail| Err((Cause::Structure, detail));
         let outcome = match usage {
             Usage::Result if has_default(field) => Ok((Effect::Compatible, "")),
@@ -169,16 +162,7 @@ impl<'a> Comparison<'a> {
             Usage::Record(Preserve) if is_carried => {
                 Ok((Effect::CarriedField(id, new_index), ", and its stored values are carried"))
             }
-            Usage::Record(Preserve) if is_movable() => {
-                let text = format!(
-                    "is removed, and cannot be preserved, because its struct is stored in a sequence, in \
-                     a queue or, by a module without layouts, at several paths: {UNKNOWN_FIELDS_HINT}"
-                );
-                return self.add_break(Segment::Field(&field.name), Cause::Member(id), text);
-            }
-            Usage::Record(Preserve) => {
-                Ok((Effect::PreservedField(id, new_index), ", and its stored values are preserved"))
-            }
+            Usage::Record(Preserve) => Ok((Effect::UncarriedField(id), "")),
         };
         let segment = Segment::Field(&field.name);
         match outcome {

@@ -73,32 +73,13 @@ fn type_that_could_lose_or_change_a_value_is_refused() {
 }
 
 #[test]
-fn optional_field_can_be_added_at_any_depth_and_removed_outside_sequences() {
+fn optional_field_can_be_added_at_any_depth_and_removed_outside_keys() {
     type Path<T> = Option<BTreeMap<u8, Result<Box<T>, u8>>>;
     assert_accepted::<(Path<Order>, Vec<Order>), (Path<NotedOrder>, Vec<NotedOrder>)>();
     assert_accepted::<Path<NotedOrder>, Path<Order>>();
-    assert_refused::<Vec<NotedOrder>, Vec<Order>>(
-        r#""[0][].note" is removed, and cannot be preserved"#,
-    );
-    assert_refused::<[NotedOrder; 2], [Order; 2]>("cannot be preserved");
-    assert_accepted::<(NotedOrder, Path<NotedOrder>), (Order, Path<Order>)>();
-    assert_accepted::<(NotedOrder, Map<u8, Order>), (Order, Map<u8, Order>)>();
-    assert_refused::<(NotedOrder, Vec<Order>), (Order, Vec<Order>)>("in a sequence");
+    assert_accepted::<Vec<NotedOrder>, Vec<Order>>();
     assert_refused::<BTreeSet<NotedOrder>, BTreeSet<Order>>("could make two equal");
     assert_refused::<BTreeMap<NotedOrder, u8>, BTreeMap<Order, u8>>("could make two equal");
-}
-
-#[test]
-fn module_without_layouts_cannot_lose_a_field_of_a_struct_at_several_paths() {
-    fn list_inferred_problems<Old: Data, New: Data>() -> Vec<String> {
-        let old = describe_module(create_state_manifest::<(Old,)>());
-        let new = describe_module(remove_layouts(create_state_manifest::<(New,)>()));
-        let differences = compare_records(&get_root_owner(), &old, &new, &Budget::default());
-        list_record_problems(&differences.unwrap().unwrap())
-    }
-    assert_eq!(list_inferred_problems::<NotedOrder, Order>(), [""; 0]);
-    let problems = list_inferred_problems::<(NotedOrder, NotedOrder), (Order, Order)>();
-    assert_mentioned(&problems, "at several paths");
 }
 
 #[test]

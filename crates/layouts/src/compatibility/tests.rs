@@ -68,10 +68,17 @@ impl Component {
         number
     }
 
-    /// Replaces every record by one of the kind `Root`, with the unknown fields that the kernel keeps.
+    /// Adds a record of the kind `Root` that the check can read.
+    fn add_sampled_record(&mut self, state: impl Data) {
+        let value = encode_value(&([(); 0], state)).unwrap();
+        let schema_version = self.add_record(&get_root_owner());
+        self.sample.add_record(SchemaIndex(0), Record { schema_version, value });
+    }
+
+    /// Replaces every record by one of the kind `Root` that the running module writes.
     fn rewrite_records(&mut self) {
         let writer = self.stamps.find_writer(SchemaIndex(0)).unwrap();
-        self.counts = [((SchemaIndex(0), writer.merged_number.unwrap_or(writer.number)), 1)].into();
+        self.counts = [((SchemaIndex(0), writer.number), 1)].into();
     }
 
     fn try_upgrade(&mut self, manifest: Manifest) -> Verdict {
@@ -229,28 +236,58 @@ fn record_is_checked_by_its_own_layout_however_many_upgrades_pass() {
 }
 
 #[test]
-fn preserved_field_stays_known_to_later_checks() {
+fn rollback_of_a_plain_root_is_refused_if_it_uses_the_field() {
+    for hold in [None, Some(7)] {
+        let mut component = Component::new(declare_state::<WithHold>());
+        component.add_sampled_record(WithHold { balance: 1, hold });
+        let problems = component.try_upgrade(declare_state::<Plain>()).problems;
+        match hold {
+            None => assert_eq!(problems, [""; 0]),
+            Some(_) => assert_mentioned(&problems, "with an UnknownFields member"),
+        }
+    }
+}
+
+#[test]
+fn field_that_an_earlier_release_kept_in_place_must_be_carried_or_declared() {
+    let mut component = Component::new(declare_state::<WithHold>());
+    component.add_sampled_record(WithHold { balance: 1, hold: None });
+    component.upgrade(declare_state::<Plain>());
+    assert!(!component.stamps.has_fields_in_place(&component.counts));
+
+    let stamps = &mut component.stamps;
+    stamps.keeps_fields_in_place = true;
+    stamps.schemas[0].writer.as_mut().unwrap().merged_number = Some(9);
+    stamps.schemas[0].stamps.iter_mut().for_each(|stamp| stamp.has_unknown_fields = true);
+    component.sample = RecordSample::default();
+    assert!(component.stamps.has_fields_in_place(&component.counts));
+    component.assert_refused(declare_state::<Plain>(), "with an UnknownFields member");
+    component.upgrade(declare_state::<Carrier>());
+    assert!(!component.stamps.has_fields_in_place(&component.counts));
+}
+
+#[test]
+fn carried_field_stays_known_to_later_checks() {
     #[data]
     struct Retyped {
         balance: u64,
         hold: Option<String>,
     }
-    {
-        let describe_plain = declare_state::<Plain>;
-        let mut component = Component::with_record(declare_state::<WithHold>());
-        assert_mentioned(
-            &component.upgrade(describe_plain()).changes,
-            "its stored values are preserved",
-        );
-        assert!(component.stamps.has_unknown_fields);
-        component.rewrite_records();
-        component.assert_refused(declare_state::<Retyped>(), r#"field "hold" changes type"#);
-        component.assert_refused(declare_state::<FromPlain>(), "the migration step would lose it");
-        component.upgrade(declare_state::<WithFee>());
-        component.upgrade(describe_plain());
-        component.upgrade(declare_state::<WithHold>());
-        assert!(!component.stamps.has_unknown_fields);
-    }
+    let mut component = Component::with_record(declare_state::<WithHold>());
+    assert_mentioned(&component.upgrade(declare_state::<Carrier>()).changes, "are carried");
+    component.rewrite_records();
+    component.assert_refused(declare_state::<Retyped>(), r#"field "hold" changes type"#);
+    component.assert_refused(declare_state::<FromPlain>(), "the migration step would lose it");
+    component.upgrade(declare_state::<CarrierWithFee>());
+    component.upgrade(declare_state::<Carrier>());
+    component.upgrade(declare_state::<WithHold>());
+}
+
+#[data]
+struct CarrierWithFee {
+    balance: u64,
+    fee: Option<u64>,
+    unknown: UnknownFields,
 }
 
 #[data(name = "Account")]
@@ -283,12 +320,11 @@ fn carried_field_stays_known_in_every_record_that_can_receive_it() {
     }
     let mut component = Component::with_record(declare_state::<(Held, Queue<Held>)>());
     component.upgrade(declare_state::<(Carrier, Queue<Carrier>)>());
-    assert!(!component.stamps.has_unknown_fields, "the kernel has nothing to merge");
     component.counts.clear();
     component.add_record(&SchemaOwner::Entry("Account".into()));
     component
         .assert_refused(declare_state::<(Retyped, Queue<Retyped>)>(), r#""hold" changes type"#);
-    component.assert_refused(declare_state::<(Ignoring, Queue<Ignoring>)>(), "in a queue");
+    component.assert_refused(declare_state::<(Ignoring, Queue<Ignoring>)>(), "would be lost");
     component.upgrade(declare_state::<(Carrier, Queue<Carrier>)>());
     component.upgrade(declare_state::<(Held, Queue<Held>)>());
 }
@@ -324,15 +360,13 @@ fn map_that_can_be_mistaken_for_a_reference_is_not_kept_through_a_rollback() {
     let expected = "has the encoding of a reference";
     let mut component = Component::with_record(declare_state::<Declaring<Ambiguous>>());
     component.assert_refused(declare_state::<Carrier>(), expected);
-    component.assert_refused(declare_state::<Plain>(), expected);
 
     let mut component = Component::with_record(declare_state::<(Declaring<u8>, Ambiguous)>());
-    component.assert_refused(declare_state::<(Plain, Ambiguous)>(), expected);
     component.upgrade(declare_state::<(Carrier, Ambiguous)>());
 
     type Distinct = (Totals<Option<u8>, String>, Totals<u8, u64>);
     Component::with_record(declare_state::<Declaring<Distinct>>())
-        .upgrade(declare_state::<Plain>());
+        .upgrade(declare_state::<Carrier>());
 }
 
 #[test]
@@ -340,7 +374,7 @@ fn repeated_rollbacks_do_not_accumulate_stamps() {
     let mut component = Component::with_record(declare_state::<WithHold>());
     for index in 0..20 {
         let manifest =
-            if index % 5 == 4 { declare_state::<WithHold>() } else { declare_state::<Plain>() };
+            if index % 5 == 4 { declare_state::<WithHold>() } else { declare_state::<Carrier>() };
         component.upgrade(Manifest { version: index.to_string(), ..manifest });
         component.rewrite_records();
         let stamps = &component.stamps.schemas[0].stamps;
@@ -380,8 +414,8 @@ fn alias_is_refused_if_a_record_may_hold_both_names() {
         hold: Option<u64>,
     }
     let mut component = Component::with_record(declare_state::<WithHold>());
-    component.upgrade(declare_state::<Plain>());
-    component.upgrade(declare_state::<WithFee>());
+    component.upgrade(declare_state::<Carrier>());
+    component.upgrade(declare_state::<CarrierWithFee>());
     component.rewrite_records();
     component.assert_refused(declare_state::<Merged>(), "like another field");
 }
@@ -417,7 +451,7 @@ fn additive_change_has_no_warning_and_a_declared_drop_is_irreversible() {
     struct Dropping {
         balance: u64,
     }
-    let mut component = Component::with_record(declare_state::<Plain>());
+    let mut component = Component::with_record(declare_state::<Carrier>());
     assert_eq!(component.upgrade(declare_state::<WithHold>()).warnings, [""; 0]);
     component.rewrite_records();
     let warnings = component.upgrade(declare_state::<Dropping>()).warnings;
@@ -459,9 +493,7 @@ fn root_blocks_a_rollback_only_by_the_members_that_it_uses() {
         (New::Open, Some(0), Some("[1][].hold")),
     ] {
         let mut component = Component::new(declare_state::<(New, Vec<WithHold>)>());
-        let value = encode_value(&([(); 0], (state, [WithHold { balance: 1, hold }]))).unwrap();
-        let schema_version = component.add_record(&get_root_owner());
-        component.sample.add_record(SchemaIndex(0), Record { schema_version, value });
+        component.add_sampled_record((state, [WithHold { balance: 1, hold }]));
         match expected {
             Some(expected) => {
                 component.assert_refused(declare_state::<(Old, Vec<Plain>)>(), expected)
@@ -478,9 +510,7 @@ fn member_that_a_rollback_proved_unused_needs_no_sample() {
         Closed,
     }
     let mut component = Component::new(declare_state::<New>());
-    let value = encode_value(&([(); 0], New::Open)).unwrap();
-    let schema_version = component.add_record(&get_root_owner());
-    component.sample.add_record(SchemaIndex(0), Record { schema_version, value });
+    component.add_sampled_record(New::Open);
     component.upgrade(declare_state::<Old>());
     component.sample = RecordSample::default();
     component.upgrade(Manifest { version: "fixed".into(), ..declare_state::<Old>() });
@@ -504,7 +534,9 @@ fn added_key_variant_is_remembered_although_the_owner_is_not_rewritten() {
         keys: Set<K>,
     }
     #[data]
-    struct Empty {}
+    struct Empty {
+        unknown: UnknownFields,
+    }
     let mut component = Component::with_record(declare_state::<Owner<OldKey>>());
     component.upgrade(declare_state::<Owner<NewKey>>());
     component.upgrade(declare_state::<Empty>());
@@ -512,7 +544,7 @@ fn added_key_variant_is_remembered_although_the_owner_is_not_rewritten() {
 }
 
 #[test]
-fn entries_of_a_preserved_collection_are_checked_when_a_module_knows_them_again() {
+fn entries_of_a_carried_collection_are_checked_when_a_module_knows_them_again() {
     #[data(name = "Entry")]
     struct Entry<const IS_OLD: bool>(u64);
     #[data(name = "Entry")]
@@ -523,7 +555,9 @@ fn entries_of_a_preserved_collection_are_checked_when_a_module_knows_them_again(
         entries: Queue<V>,
     }
     #[data]
-    struct Empty {}
+    struct Empty {
+        unknown: UnknownFields,
+    }
     let mut component = Component::with_record(declare_state::<Owner<Entry<true>>>());
     component.add_record(&SchemaOwner::Entry("Entry".into()));
     component.upgrade(declare_state::<Empty>());
@@ -554,8 +588,11 @@ fn handler_must_take_the_outcomes_that_its_watchers_await() {
     component.assert_refused(describe_empty(), "is missing but has live record_count=1");
     component.upgrade(describe_extended());
     component.add_record(&SchemaOwner::Handler("Root.finish".into()));
-    component.upgrade(describe_old());
-    assert!(component.stamps.has_unknown_fields);
+    component.assert_refused(describe_old(), r#"field "hold" is removed, and its stored values"#);
+    define_module!(describe_ignoring { #[handler] fn finish(_order: Plain, _hold: Option<u64>, _result: Outcome<Plain>) {} });
+    component.upgrade(describe_ignoring());
+    let schema = component.get_schema_index(&SchemaOwner::Handler("Root.finish".into()));
+    assert!(component.stamps.find_writer(schema).unwrap().merged_number.is_some());
 }
 
 define_module!(describe_interface { #[idempotent] pub fn submit(&self, _order: Plain) -> (Plain, Old) { unreachable!() } });
@@ -668,10 +705,6 @@ fn rebuilt_source_is_accepted_even_if_its_text_is_misread() {
 
 #[test]
 fn upgrade_from_a_module_without_layouts_is_refused_where_its_text_shows_a_risk() {
-    #[data(name = "Plain", version = 2, compatible_since = 1)]
-    struct Raised {
-        balance: u64,
-    }
     #[data(version = 2, compatible_since = 1)]
     struct Owner<C: Data> {
         collection: C,
@@ -695,11 +728,6 @@ fn upgrade_from_a_module_without_layouts_is_refused_where_its_text_shows_a_risk(
         Cny,
     }
     for (old, new, expected) in [
-        (
-            infer_state::<(Queue<Plain>, Plain)>(),
-            declare_state::<(Queue<Raised>, Raised)>(),
-            "from version 1 to 2",
-        ),
         (infer_state::<(Plain,)>(), declare_state::<(FromPlain,)>(), "or its previous type"),
         (
             infer_state::<OldOwner<TransientSet<u8>>>(),
@@ -734,9 +762,6 @@ fn records_without_stamps_may_have_any_readable_layout_of_their_version() {
     let Component { schemas, counts, history, .. } = &component;
     component.stamps = infer_stamps(schemas, counts, history, &Budget::default()).unwrap();
     assert_eq!(component.stamps.schemas[0].stamps[0].modules.len(), 2);
-    // Only a root that is the sole record of its kind keeps a field without `UnknownFields`.
-    component.assert_refused(declare_state::<Plain>(), "would not follow a value");
-    component.counts = [((SchemaIndex(0), 1), 1)].into();
-    component.upgrade(declare_state::<Plain>());
-    assert!(component.stamps.has_unknown_fields);
+    component.assert_refused(declare_state::<Plain>(), "with an UnknownFields member");
+    component.upgrade(declare_state::<Carrier>());
 }

@@ -169,8 +169,9 @@ const ADDED_FIELDS: [(&str, &str); 5] = [
     ),
     (r#"format!("events="#, r#"format!("limit={:?}", self.limits.get(&1)), format!("events="#),
 ];
-/// Gives the structs of an entry an `UnknownFields` member.
-const CARRIERS: [(&str, &str); 2] = [
+/// Gives the root and the structs of an entry an `UnknownFields` member.
+const CARRIERS: [(&str, &str); 3] = [
+    ("    events: Vec<String>,", "events: Vec<String>, unknown: UnknownFields,"),
     ("    terms: Terms,", "terms: Terms, unknown: UnknownFields,"),
     ("    days: u32,", "days: u32, unknown: UnknownFields,"),
 ];
@@ -341,13 +342,10 @@ fn added_fields_survive_a_rollback_and_rewrites_by_the_old_version() {
         let report = exchange.run_dry_run(&wasm);
         assert!(!report.contains("irreversible while"), "{report}");
         exchange.upgrade(&wasm).unwrap();
-        exchange.roll_back().unwrap();
-        exchange.upgrade(&wasm).unwrap();
         exchange.call_method("write_additions");
 
         assert_contains(&exchange.roll_back().unwrap_err(), "with an UnknownFields member");
-        let warnings = exchange.upgrade(&rebuilt).unwrap().warnings.join("\n");
-        assert_contains(&warnings, r#"kept in place: field "limits""#);
+        exchange.upgrade(&rebuilt).unwrap();
         exchange.call_method("rewrite_records");
         exchange.cluster.crash_leader(1);
         exchange.upgrade(&rebuilt).unwrap();
@@ -396,7 +394,7 @@ fn added_fields_follow_records_that_the_old_version_exchanges() {
         ("self.balances.insert(&1, 7);", "self.accounts.insert(&2, Account::default());");
     let wasm = build_exchange(&ADDED_FIELDS);
     let mut exchange =
-        Deployment::new(build_exchange(&[swap, second_account, CARRIERS[0], CARRIERS[1]]));
+        Deployment::new(build_exchange(&[&[swap, second_account][..], &CARRIERS].concat()));
     exchange.upgrade(&wasm).unwrap();
     exchange.call_method("write_additions");
     exchange.roll_back().unwrap();

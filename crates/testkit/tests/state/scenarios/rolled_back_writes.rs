@@ -246,27 +246,39 @@ fn carried_collections_follow_their_values_although_their_slots_are_renumbered()
     assert_eq!(observed, expected);
 }
 
-#[test]
-fn delivery_traps_only_if_it_may_copy_a_root_that_uses_a_kept_field() {
+/// The version without the root's field `hold`, the same with an `UnknownFields` member, and the later one.
+fn build_accounts() -> [Vec<u8>; 3] {
     let source = include_str!("../sources/accounts.rs");
     let added_field =
         [("// ADDED_FIELD", "hold: Option<u32>,"), ("// SET_FIELD", "self.hold = _hold;")];
-    let [first, second] = [source, &edit_source(source, &added_field)]
-        .map(|source| build_module(source).unwrap_or_else(|error| panic!("{error}")));
-    let possible_copies = ["swap_values", "move_value", "copy_value", "copy_from_child"];
-    let mut accounts = Deployment::new(second.clone());
-    assert_contains(&accounts.upgrade(&first).unwrap().warnings.concat(), "kept in place");
-    for method in possible_copies {
-        let rejection = accounts.cluster.call(accounts.root.invoke::<()>(method, &())).unwrap_err();
-        assert_contains(&rejection.to_string(), r#"the field "hold" of a later version"#);
-    }
-    accounts.call_method("increment_balance");
-    accounts.call_method("increment_child_balance");
-    accounts.upgrade(&second).unwrap();
-    accounts.assert_state("balance: 11, hold: Some(700)");
-    accounts.assert_state("balance: 21, hold: None");
+    [&[][..], &[("// ADDED_FIELD", "unknown: UnknownFields,")], &added_field]
+        .map(|replacements| build_module(&edit_source(source, replacements)).unwrap())
+}
 
+#[test]
+fn root_keeps_a_rolled_back_field_only_in_its_value() {
+    let [plain, carrier, second] = build_accounts();
+    let mut accounts = Deployment::new(second.clone());
+    assert_contains(&accounts.upgrade(&plain).unwrap_err(), "with an UnknownFields member");
     accounts.call_method("clear_hold");
-    accounts.upgrade(&first).unwrap();
-    possible_copies.into_iter().for_each(|method| accounts.call_method(method));
+    accounts.upgrade(&plain).unwrap();
+
+    for method in [
+        "increment_balance",
+        "reset_value",
+        "swap_values",
+        "move_value",
+        "copy_value",
+        "copy_from_child",
+    ] {
+        let [observed, expected] = [&carrier, &second].map(|module| {
+            let mut accounts = Deployment::new(second.clone());
+            accounts.upgrade(module).unwrap();
+            accounts.call_method(method);
+            accounts.upgrade(&second).unwrap();
+            accounts.read_state()
+        });
+        assert_eq!(observed, expected, "method={method}");
+        assert_eq!(observed.contains("Some(700)"), method != "reset_value", "{observed}");
+    }
 }

@@ -21,7 +21,8 @@ impl Account {
     }
 
     pub fn read_state(&self) -> String {
-        format!("{self:?} {:?}", self.child.unwrap().read(Account::clone))
+        let describe = |account: &Self| format!("{:?}", Self { child: None, ..account.clone() });
+        describe(self) + &self.child.unwrap().read(describe)
     }
 
     pub fn clear_hold(&mut self) {
@@ -32,8 +33,8 @@ impl Account {
         self.balance += 1;
     }
 
-    pub fn increment_child_balance(&self) -> Reply<()> {
-        self.child.unwrap().increment_balance().tail_call()
+    pub fn reset_value(&mut self) {
+        *self = Self { child: self.child, ..Self::default() };
     }
 
     pub fn swap_values(&mut self) {
