@@ -1,12 +1,8 @@
 # test: pass --vatwork-build
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: Plain Cargo built a dependency of a module without `overflow-checks`
-# effect: It is accepted, and [commits wrapped integers](journal/bugs/wrapping-modules.md).
-# avoid: Build it with `vatwork build`.
+# test: pass
 """A module has `overflow-checks`, but its dependency has not. It must be refused, or not commit an overflow.
 
-The control builds both with the checks. With --vatwork-build, that command builds the module instead of Cargo.
+With --vatwork-build, that command builds the module instead of Cargo, and its control has the checks in both.
 """
 
 import subprocess
@@ -61,7 +57,7 @@ def reproduce():
         module = project / "target/wasm32-unknown-unknown/release/book.wasm"
     deployed = cluster.run_command("deploy", "book", module)
     if deployed.exit_code != 0:
-        assert not IS_CONTROL and "overflow" in deployed.stderr, deployed
+        assert "vatwork build" in deployed.stderr, deployed
         return False, f"the module was refused: {deployed.stderr}"
     print(cluster.run_command("call", "book", "withdraw_one"))
     balance = cluster.call_method("book", "get_balance")

@@ -1,19 +1,23 @@
-# test: pass
-# test: fail --unconfirmed
-# known issue: Other defects
-# trigger: A field's default, or its struct's `Default`, reads the time or the incarnation
-# effect: An upgrade that keeps the default is [refused](journal/bugs/default-changes-between-samples.md) too.
-# avoid: Run `migrate` or pass `--allow-removed-methods`, as the refusal says.
+# test: pass requires=release-0.3 --sdk-0.3
+# test: pass --unconfirmed
 """An upgrade that adds a field to a `#[serde(default)]` struct must be accepted, also if its default is the time.
 
-In the control that default is a constant. `--unconfirmed` omits `--allow-removed-methods`.
+In the control that default is a constant. With `--unconfirmed` the current SDK's build must refuse the time instead.
 """
 
 import sys
 
-from harness import IS_CONTROL, Cluster, build_module, run_reproduction
+from harness import IS_CONTROL, Cluster, CommandError, build_module, run_reproduction
 
-FLAGS = [] if "--unconfirmed" in sys.argv else ["--allow-removed-methods"]
+FLAGS = ["--allow-removed-methods"]
+
+
+def find_unrefused_build():
+    try:
+        build_module("clock_container_default_refused.rs", "v2")
+    except CommandError as error:
+        return [] if "Compute the value in a migration step" in str(error) else [str(error)]
+    return ["a default that reads the time is accepted"]
 
 
 def find_violations():
@@ -25,4 +29,4 @@ def find_violations():
     return [] if is_accepted else [f"the upgrade is refused with flags={FLAGS}"]
 
 
-run_reproduction(find_violations)
+run_reproduction(find_unrefused_build if "--unconfirmed" in sys.argv else find_violations)

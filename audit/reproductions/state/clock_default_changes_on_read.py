@@ -1,6 +1,6 @@
-# test: pass
-# test: pass requires=release-0.2 --sdk-0.2
-# test: pass requires=release-0.1 --sdk-0.1
+# test: pass requires=release-0.3 --sdk-0.3
+# test: pass requires=release-0.2 --sdk-0.2 --sdk-0.3
+# test: pass requires=release-0.1 --sdk-0.1 --sdk-0.3
 """A stored value must not change between two reads without a write.
 
 The trigger is an added field whose default reads the delivery's time. The control runs `migrate` before the reads.

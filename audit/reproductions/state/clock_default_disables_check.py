@@ -1,4 +1,4 @@
-# test: pass
+# test: pass requires=release-0.3 --sdk-0.3
 """An idle record must keep its default, although an unrelated field's default reads the delivery's time.
 
 `get_unix_time_us` makes no syscall. The control omits that default.

@@ -1,4 +1,4 @@
-# test: pass
+# test: pass requires=release-0.3 --sdk-0.3
 """An idle record must keep its default if the new one differs only between the sampled times.
 
 The control runs `vatwork migrate` first.

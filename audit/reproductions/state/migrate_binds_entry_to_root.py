@@ -1,7 +1,7 @@
-# test: pass
+# test: pass requires=release-0.3 --sdk-0.3
 # test: pass --step
-# test: pass --sole-root
-# test: pass requires=release-0.2 --sdk-0.2
+# test: pass requires=release-0.3 --sole-root --sdk-0.3
+# test: pass requires=release-0.2 --sdk-0.2 --sdk-0.3
 # test: pass requires=release-0.2 --step --sdk-0.2
 """`vatwork migrate` must convert an entry as a read does, or fail.
 

@@ -1,5 +1,5 @@
-# test: pass
-# test: pass requires=release-0.2 --sdk-0.2
+# test: pass requires=release-0.3 --sdk-0.3
+# test: pass requires=release-0.2 --sdk-0.2 --sdk-0.3
 """`vatwork migrate` must convert an entry as a read does, or fail.
 
 The trigger is `migrate` of a subaccount's entry whose default copies a field of `get_ref()`, where the root has the same

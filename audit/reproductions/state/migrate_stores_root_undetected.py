@@ -1,4 +1,4 @@
-# test: pass requires=release-0.2 --sdk-0.2
+# test: pass requires=release-0.2 --sdk-0.2 --sdk-0.3
 # test: pass requires=release-0.2 --sdk-0.2 --step
 """`vatwork migrate` must not store the root instead of the migrating object.
 

@@ -1,7 +1,7 @@
-# test: pass requires=release-0.2
-# test: pass requires=release-0.2 --wrapping-default
-# test: pass requires=release-0.2 --wrapping
-"""Modules of the current SDK are deployed on nodes of release 0.2, which are then upgraded.
+# test: pass requires=release-0.2 --sdk-0.3
+# test: pass requires=release-0.2 --wrapping-default --sdk-0.3
+# test: pass requires=release-0.2 --wrapping --sdk-0.3
+"""Modules of the 0.3 SDK are deployed on nodes of release 0.2, which are then upgraded.
 
 An idle record must keep its default in the next upgrade. The control starts with the current binary.
 With `--wrapping`: a module without overflow checks is suspended, and answers its queued call after an upgrade.
@@ -23,7 +23,7 @@ SOURCE_NAME = "clock_default_disables_check.rs"
 
 
 def build_wrapping_module(directory):
-    run_command("new", "component", cwd=directory)
+    run_command("new", "component", cwd=directory, binary=harness.SDK_BINARY)
     project = Path(directory) / "component"
     shutil.copyfile(harness.SOURCE_DIRECTORY / SOURCE_NAME, project / "src/lib.rs")
     environment = {**os.environ, "CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS": str(IS_CONTROL).lower()}

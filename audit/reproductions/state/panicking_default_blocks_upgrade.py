@@ -1,5 +1,5 @@
 # test: pass requires=release-0.2 --sdk-0.2
-# test: pass
+# test: pass requires=release-0.3 --sdk-0.3
 """A component whose default function panics must accept the fix, because `migrate` cannot succeed.
 
 In the control no record lacks the field. With `--sdk-0.2` that release runs everything before the fix.

@@ -1,5 +1,5 @@
 # test: pass --collection
-# test: pass --clock
+# test: pass requires=release-0.3 --clock --sdk-0.3
 # test: pass requires=release-0.2 --sdk-0.2
 """An idle record must keep a default that holds a collection, reads the time, or is in a module of the 0.2 SDK.
 

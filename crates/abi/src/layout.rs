@@ -239,17 +239,15 @@ impl Layouts {
     }
 
     /// Declares what a field of the struct `container` reads as if it is absent. The declaration is the
-    /// `Scalar` `default CONTAINER FIELD_INDEX HEX...`, which is part of no value. `bodies` has one element
-    /// for a constant, one for each sampled environment if the default varies, and none if it is unknown.
+    /// `Scalar` `default CONTAINER FIELD_INDEX HEX`, which is part of no value. `body` is `None` if the
+    /// default is unknown. For one that varies, release 0.3 stored several samples, separated by spaces.
     pub fn add_default_value(
         &mut self,
         container: TypeIndex,
         field_index: usize,
-        bodies: &[Vec<u8>],
+        body: Option<&[u8]>,
     ) {
-        let encode =
-            |body: &Vec<u8>| String::from_iter(body.iter().map(|byte| format!("{byte:02x}")));
-        let hex = Vec::from_iter(bodies.iter().map(encode)).join(" ");
+        let hex = String::from_iter(body.into_iter().flatten().map(|byte| format!("{byte:02x}")));
         self.add_type(Type::Scalar(format!("default {} {field_index} {hex}", container.0)));
     }
 
@@ -270,16 +268,23 @@ impl Layouts {
             .any(|part| matches!(part, Type::Scalar(text) if text.starts_with("default ")))
     }
 
-    /// The `HEX...` that [`Self::add_default_value`] declared for `field`, which is part of `self`.
-    pub fn find_default_value(&self, field: &Field) -> Option<&str> {
-        self.types.iter().find_map(|candidate| {
+    /// The struct, the field and the `HEX` of each call of [`Self::add_default_value`].
+    pub fn iter_default_values(&self) -> impl Iterator<Item = (TypeIndex, &Field, &str)> {
+        self.types.iter().filter_map(|candidate| {
             let Type::Scalar(text) = candidate else { return None };
             let mut words = text.strip_prefix("default ")?.splitn(3, ' ');
-            let mut read_index = || words.next()?.parse::<usize>().ok();
-            let Type::Struct(container) = self.types.get(read_index()?)? else { return None };
-            std::ptr::eq(container.fields.get(read_index()?)?, field).then_some(())?;
-            words.next()
+            let mut read_index = || words.next()?.parse::<u32>().ok();
+            let index = read_index()?;
+            let Type::Struct(container) = self.types.get(index as usize)? else { return None };
+            let field = container.fields.get(read_index()? as usize)?;
+            Some((TypeIndex(index), field, words.next()?))
         })
+    }
+
+    /// The `HEX` that is declared for `field`, which is part of `self`.
+    pub fn find_default_value(&self, field: &Field) -> Option<&str> {
+        let mut declarations = self.iter_default_values();
+        declarations.find(|(_, declared, _)| std::ptr::eq(*declared, field)).map(|(.., hex)| hex)
     }
 
     /// Declares whether each handler of the manifest runs on an object. The declaration is the `Scalar`
@@ -303,10 +308,10 @@ impl Layouts {
     }
 }
 
-/// The bodies in a result of [`Layouts::find_default_value`]. `None` if it is malformed.
-pub fn decode_default_bodies(hex: &str) -> Option<Vec<Vec<u8>>> {
+/// The body in a result of [`Layouts::find_default_value`]. `None` unless it declares a constant.
+pub fn decode_default_body(hex: &str) -> Option<Vec<u8>> {
     let decode_byte = |pair| u8::from_str_radix(str::from_utf8(pair).ok()?, 16).ok();
-    hex.split(' ').map(|word| word.as_bytes().chunks(2).map(decode_byte).collect()).collect()
+    hex.as_bytes().chunks(2).map(decode_byte).collect::<Option<_>>().filter(|_| !hex.is_empty())
 }
 
 /// What `vatwork_describe_defaults` passes to the import `syscall`, after the byte [`Self::PREFIX`].
@@ -315,7 +320,7 @@ pub enum DefaultRequest {
     /// Returns a `bool`: whether to compute this field's default, and then repeat the request.
     /// `is_of_container` says that its function builds the whole struct.
     Begin { container: TypeIndex, field_index: u32, is_of_container: bool },
-    /// Returns the first three fields of a [`Delivery`](crate::Delivery).
+    /// Traps. The SDK of release 0.3 sends it for a default that reads the time or the incarnation.
     GetEnvironment,
     /// Passes the computed default. Returns nothing.
     End(Value),

@@ -19,14 +19,20 @@ use crate::connection::resolve_component;
 pub fn read_module(path: &Path) -> Result<(Vec<u8>, Manifest)> {
     let wasm = read_file(path, MAX_MODULE_BYTES)?;
     vatwork_engine::check_address_space(1)?;
-    let manifest = vatwork_engine::describe_module(&wasm)
+    let manifest = validate_module(&wasm, path)?;
+    Ok((wasm, manifest))
+}
+
+/// `wasm` is from `path`.
+pub fn validate_module(wasm: &[u8], path: &Path) -> Result<Manifest> {
+    let manifest = vatwork_engine::describe_module(wasm)
         .with_context(|| format!("{path:?} is not a valid Wasm component"))?;
     ensure!(
         manifest.layouts.is_some(),
         "{path:?} declares no layouts, so no upgrade to it could be checked: let vatwork_describe \
          write `Layouts` after its `Manifest`"
     );
-    Ok((wasm, manifest))
+    Ok(manifest)
 }
 
 /// Parses JSON text, the file after `@`, or for `-` standard input. Its references are unresolved.

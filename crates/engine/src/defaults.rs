@@ -1,12 +1,12 @@
 //! Collects the values of fields' defaults from `vatwork_describe_defaults`.
 //!
-//! A default that reads the time or the incarnation is computed in each of [`SAMPLED_ENVIRONMENTS`].
-//! It may create empty collections. Any other syscall traps, and leaves the default unknown.
+//! A default may create empty collections. Any other syscall, and a read of the delivery's time or
+//! incarnation, traps and leaves the default unknown.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use vatwork_abi::{
-    Incarnation, LocalName, NameKind, Syscall, SyscallResult, Value, append_envelope,
+    LocalName, NameKind, Syscall, SyscallResult, Value, append_envelope,
     codec::{Item, decode_value, encode_value},
     layout::{DefaultRequest, Layouts, Type, TypeIndex},
     limits::MAX_BODY_BYTES,
@@ -16,9 +16,6 @@ use vatwork_types::{
     manifest::digest_default_body,
 };
 
-/// `(incarnation, unix_time_us)`, in 2001, 2040 and 2096.
-const SAMPLED_ENVIRONMENTS: [(Incarnation, u64); 3] =
-    [(1, 1_000_000_000_123_457), (2, 2_222_222_222_654_321), (97, 4_000_000_000_987_653)];
 /// Bounds the host's work, because a request costs the guest almost no fuel.
 const MAX_TOTAL_REQUEST_BYTES: usize = 32 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 128;
@@ -31,9 +28,8 @@ type FieldId = (TypeIndex, u32);
 #[derive(Default)]
 struct Evaluation {
     is_of_container: bool,
-    reads_environment: bool,
     has_trapped: bool,
-    bodies: Vec<Vec<u8>>,
+    body: Option<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -51,7 +47,6 @@ impl DefaultCollector {
         let Some(field @ (container, _)) = self.running_field.take() else { return false };
         let evaluation = self.evaluations.entry(field).or_default();
         evaluation.has_trapped = true;
-        evaluation.bodies.clear();
         self.trapped_containers.extend(evaluation.is_of_container.then_some(container));
         true
     }
@@ -62,16 +57,16 @@ impl DefaultCollector {
             matches!(layouts.types.get(container.0 as usize),
                 Some(Type::Struct(definition)) if (*field_index as usize) < definition.fields.len())
         });
-        evaluations.sort_by_key(|(_, evaluation)| evaluation.bodies.first().map(Vec::len));
+        evaluations.sort_by_key(|(_, evaluation)| evaluation.body.as_ref().map(Vec::len));
         let mut declared_bytes = 0;
         for ((container, field_index), mut evaluation) in evaluations {
-            for body in &mut evaluation.bodies {
+            if let Some(body) = &mut evaluation.body {
                 declared_bytes += body.len();
                 if declared_bytes > MAX_DECLARED_BYTES {
                     *body = digest_default_body(body);
                 }
             }
-            layouts.add_default_value(container, field_index as usize, &evaluation.bodies);
+            layouts.add_default_value(container, field_index as usize, evaluation.body.as_deref());
         }
     }
 
@@ -79,12 +74,12 @@ impl DefaultCollector {
     fn answer_request(&mut self, request: &[u8], response: &mut Vec<u8>) -> Option<()> {
         self.total_request_bytes += REQUEST_OVERHEAD_BYTES + request.len();
         (self.total_request_bytes <= MAX_TOTAL_REQUEST_BYTES).then_some(())?;
-        let create_name = |kind| LocalName { kind, epoch: 0, counter: 0 };
         let Some(request) = request.strip_prefix(&[DefaultRequest::PREFIX]) else {
             let Ok(Syscall::CreateCollection { .. }) = postcard::from_bytes(request) else {
                 return None;
             };
-            append_envelope(&SyscallResult::Name(create_name(NameKind::Collection)), response);
+            let name = LocalName { kind: NameKind::Collection, epoch: 0, counter: 0 };
+            append_envelope(&SyscallResult::Name(name), response);
             return Some(());
         };
         match postcard::from_bytes(request).ok()? {
@@ -93,24 +88,14 @@ impl DefaultCollector {
                 evaluation.is_of_container = is_of_container;
                 evaluation.has_trapped |=
                     is_of_container && self.trapped_containers.contains(&container);
-                let body_count =
-                    if evaluation.reads_environment { SAMPLED_ENVIRONMENTS.len() } else { 1 };
-                let must_run = !evaluation.has_trapped && evaluation.bodies.len() < body_count;
+                let must_run = !evaluation.has_trapped && evaluation.body.is_none();
                 self.running_field = must_run.then_some((container, field_index));
                 append_envelope(&must_run, response);
             }
-            DefaultRequest::GetEnvironment => {
-                let evaluation = self.evaluations.get_mut(&self.running_field?)?;
-                evaluation.reads_environment = true;
-                let (incarnation, unix_time_us) = SAMPLED_ENVIRONMENTS[evaluation.bodies.len()];
-                append_envelope(
-                    &(incarnation, unix_time_us, create_name(NameKind::Object)),
-                    response,
-                );
-            }
+            DefaultRequest::GetEnvironment => return None,
             DefaultRequest::End(value) => {
                 let body = remove_handles(value)?;
-                self.evaluations.get_mut(&self.running_field.take()?)?.bodies.push(body);
+                self.evaluations.get_mut(&self.running_field.take()?)?.body = Some(body);
             }
         }
         Some(())

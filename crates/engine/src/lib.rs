@@ -4,6 +4,7 @@
 //! shared by all components of a module: after each delivery the engine restores the initial
 //! memory and globals, and it refuses modules that have any other mutable state.
 
+mod build_checks;
 mod defaults;
 mod engine;
 mod execution;
@@ -17,6 +18,7 @@ mod memory_image;
 mod module_cache;
 pub mod toolchain;
 
+pub use build_checks::add_overflow_section;
 pub use engine::WasmtimeEngine;
 pub use host_failure::{AddressSpaceError, check_address_space};
 pub use linking::{InvalidModule, describe_module};

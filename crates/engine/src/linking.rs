@@ -16,6 +16,7 @@ use vatwork_types::{
 use wasmtime::{InstancePre, Linker, Result, bail};
 
 use crate::{
+    build_checks::check_build,
     defaults::DefaultCollector,
     execution::{FiberExecution, poll_once},
     host_failure::describe_guest_error,
@@ -37,7 +38,7 @@ static LINKER: LazyLock<Linker<GuestContext>> =
 #[error("invalid module: {message}")]
 pub struct InvalidModule {
     pub message: String,
-    /// Present if the module only lacks overflow checks.
+    /// Present if only the way in which the module was built is refused.
     pub manifest: Option<Arc<Manifest>>,
 }
 
@@ -84,10 +85,11 @@ pub(crate) fn compile_module(
     let create_error =
         |error, manifest| InvalidModule { message: describe_guest_error(&error), manifest };
     let linked = link_module(wasm, code_cache).map_err(|error| create_error(error, None))?;
-    match (check_overflow_traps(&linked), read_manifest(&linked).map(Arc::new)) {
-        (Ok(()), Ok(manifest)) => Ok(CompiledModule { linked, manifest }),
-        (Ok(()), Err(error)) => Err(create_error(error, None)),
-        (Err(error), manifest) => Err(create_error(error, manifest.ok())),
+    let manifest = Arc::new(read_manifest(&linked).map_err(|error| create_error(error, None))?);
+    match check_overflow_traps(&linked).and_then(|()| check_build(wasm, manifest.layouts.as_ref()))
+    {
+        Ok(()) => Ok(CompiledModule { linked, manifest }),
+        Err(error) => Err(create_error(error, Some(manifest))),
     }
 }
 
@@ -171,7 +173,7 @@ fn check_overflow_traps(module: &LinkedModule) -> Result<()> {
     if run_export(module.create_instance()?, EntryPoint::CheckOverflow, &mut NoSyscalls).is_ok() {
         bail!(
             "it was built without overflow checks, so it would commit wrapped integers: use `vatwork \
-             build`, or set `overflow-checks = true` in the Cargo profile"
+             build`"
         );
     }
     Ok(())

@@ -3,7 +3,7 @@
 use vatwork_abi::{
     Value,
     codec::{Item, decode_value},
-    layout::{Field, FieldDefault, Type, TypeIndex, decode_default_bodies},
+    layout::{Field, FieldDefault, Type, TypeIndex, decode_default_body},
 };
 use vatwork_types::manifest::digest_default_body;
 
@@ -49,10 +49,13 @@ pub fn compare_defaults(
     let declarations =
         [find_declaration(old, old_field, budget)?, find_declaration(new, new_field, budget)?];
     let (old_hex, new_hex) = match declarations {
+        [Some(old), Some(new)] if is_constant(old) && is_constant(new) => (old, new),
         // The new function may be the fix of one that panics.
         [Some(""), Some(new)] if !new.is_empty() => return Ok(DefaultChange::Unknown),
-        [Some(old), Some("")] if !old.is_empty() => return Ok(DefaultChange::Changed),
-        [Some(old), Some(new)] if !old.is_empty() => (old, new),
+        [Some(old), Some(new)] if is_constant(old) != is_constant(new) => {
+            return Ok(DefaultChange::Changed);
+        }
+        [Some(old), Some(_)] if !old.is_empty() => return Ok(DefaultChange::Unknown),
         _ if old_field.default != new_field.default => return Ok(DefaultChange::Changed),
         _ => {
             let change =
@@ -64,62 +67,37 @@ pub fn compare_defaults(
         }
     };
     budget.add_steps(old_hex.len() / COMPARED_BYTES_PER_STEP)?;
-    // Samples can prove that two functions differ, but not that they are equal.
-    let is_sampled = old_hex.contains(' ') || new_hex.contains(' ');
-    let mut change = if is_sampled { DefaultChange::Unknown } else { DefaultChange::Unchanged };
     if old_hex == new_hex {
-        return Ok(change);
+        return Ok(DefaultChange::Unchanged);
     }
-    let (Some(old_bodies), Some(new_bodies)) =
-        (decode_bodies(old_hex, budget)?, decode_bodies(new_hex, budget)?)
+    let Some((old_body, new_body)) = decode_hex(old_hex, budget)?.zip(decode_hex(new_hex, budget)?)
     else {
         return Ok(DefaultChange::Unknown);
     };
-    // A constant is compared with each sample of a default that varies.
-    let pairs = old_bodies.iter().cycle().zip(new_bodies.iter().cycle());
-    for (index, (old_body, new_body)) in
-        pairs.take(old_bodies.len().max(new_bodies.len())).enumerate()
-    {
-        if index > 0 {
-            budget.add_steps(1 + (old_body.len() + new_body.len()) / RECORD_BYTES_PER_STEP)?;
-        }
-        if digest_default_body(old_body) == digest_default_body(new_body) {
-            continue;
-        }
-        let Some((mut old_value, mut new_value)) = decode_body(old_body).zip(decode_body(new_body))
-        else {
-            change = DefaultChange::Unknown;
-            continue;
-        };
-        // The old module omits some fields if they are empty.
-        let old_values = ValueInterpreter::new(old.get_layouts());
-        let is_complete = fill_absent_fields(
-            (old, &old_values),
-            Node::new(old_field.value),
-            &mut old_value,
-            budget,
-        )?;
-        let (values, node) = (ValueInterpreter::new(new.get_layouts()), Node::new(new_field.value));
-        // The old module reads no added field, but one may be the replacement of a removed field.
-        if is_complete && !values.has_unknown_fields(node, &old_value) {
-            values.remove_added_fields(node, &old_value, &mut new_value);
-        }
-        if values.encode_canonically(node, &old_value)
-            != values.encode_canonically(node, &new_value)
-        {
-            return Ok(DefaultChange::Changed);
-        }
+    if digest_default_body(&old_body) == digest_default_body(&new_body) {
+        return Ok(DefaultChange::Unchanged);
     }
-    Ok(change)
+    let Some((mut old_value, mut new_value)) = decode_body(&old_body).zip(decode_body(&new_body))
+    else {
+        return Ok(DefaultChange::Unknown);
+    };
+    // The old module omits some fields if they are empty.
+    let old_values = ValueInterpreter::new(old.get_layouts());
+    let is_complete =
+        fill_absent_fields((old, &old_values), Node::new(old_field.value), &mut old_value, budget)?;
+    let (values, node) = (ValueInterpreter::new(new.get_layouts()), Node::new(new_field.value));
+    // The old module reads no added field, but one may be the replacement of a removed field.
+    if is_complete && !values.has_unknown_fields(node, &old_value) {
+        values.remove_added_fields(node, &old_value, &mut new_value);
+    }
+    let is_equal =
+        values.encode_canonically(node, &old_value) == values.encode_canonically(node, &new_value);
+    Ok(if is_equal { DefaultChange::Unchanged } else { DefaultChange::Changed })
 }
 
-/// Whether the default of `field` cannot be computed outside a delivery.
-pub fn has_trapping_default(
-    module: &ModuleDescription,
-    field: &Field,
-    budget: &Budget,
-) -> Result<bool, TooComplex> {
-    Ok(find_declaration(module, field, budget)?.is_some_and(str::is_empty))
+/// Whether the declaration `hex` has exactly one value.
+fn is_constant(hex: &str) -> bool {
+    !hex.is_empty() && !hex.contains(' ')
 }
 
 /// Adds the defaults that `module` declares for the absent fields of `item`, at every depth. Returns
@@ -143,8 +121,7 @@ fn fill_absent_fields<'a>(
         budget.add_text(&field.name)?;
         let Item::Map(entries) = item else { break };
         if let Some(hex) = find_declaration(module, field, budget)?
-            && let Some([body]) = decode_bodies(hex, budget)?.as_deref()
-            && let Some(value) = decode_body(body)
+            && let Some(value) = decode_hex(hex, budget)?.and_then(|body| decode_body(&body))
         {
             entries.push((Item::Text(field.name.clone()), value));
         } else {
@@ -169,9 +146,9 @@ fn find_declaration<'a>(
     Ok(module.get_layouts().find_default_value(field))
 }
 
-fn decode_bodies(hex: &str, budget: &Budget) -> Result<Option<Vec<Vec<u8>>>, TooComplex> {
+fn decode_hex(hex: &str, budget: &Budget) -> Result<Option<Vec<u8>>, TooComplex> {
     budget.add_steps(1 + hex.len() / 2 / RECORD_BYTES_PER_STEP)?;
-    Ok(decode_default_bodies(hex))
+    Ok(decode_default_body(hex))
 }
 
 /// `None` for a digest.

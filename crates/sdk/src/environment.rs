@@ -2,11 +2,9 @@
 
 use std::cell::Cell;
 
-use vatwork_abi::{
-    Incarnation, LocalName, LogLevel, Syscall, SyscallResult, layout::DefaultRequest,
-};
+use vatwork_abi::{Incarnation, LocalName, LogLevel, Syscall, SyscallResult};
 
-use crate::runtime::host::{invoke_syscall, report_abi_mismatch, send_default_request};
+use crate::runtime::host::{invoke_syscall, report_abi_mismatch};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Environment {
@@ -18,7 +16,6 @@ pub(crate) struct Environment {
 
 thread_local! {
     static ENVIRONMENT: Cell<Option<Environment>> = const { Cell::new(None) };
-    static READ_COUNT: Cell<u32> = const { Cell::new(0) };
 }
 
 impl Environment {
@@ -27,21 +24,9 @@ impl Environment {
     }
 }
 
-/// How often this delivery has read its environment, modulo 2^32.
-pub(crate) fn get_environment_read_count() -> u32 {
-    READ_COUNT.get()
-}
-
-pub(crate) fn get_environment() -> Environment {
-    READ_COUNT.set(READ_COUNT.get().wrapping_add(1));
-    ENVIRONMENT.get().unwrap_or_else(request_sampled_environment)
-}
-
 /// Outside a delivery, the only code of the author that runs is that of fields' defaults.
-#[cold]
-fn request_sampled_environment() -> Environment {
-    let (incarnation, unix_time_us, root) = send_default_request(DefaultRequest::GetEnvironment);
-    Environment { incarnation, unix_time_us, root, root_kind: "" }
+pub(crate) fn get_environment() -> Environment {
+    ENVIRONMENT.get().expect("a default must not depend on the delivery")
 }
 
 /// 1 after spawn, plus 1 for each upgrade.

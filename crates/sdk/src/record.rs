@@ -6,10 +6,7 @@ use vatwork_abi::{
     codec::{CodecError, Slot, decode_value, encode_message, encode_value},
 };
 
-use crate::{
-    Data, environment::get_environment_read_count, runtime::host::get_syscall_count,
-    unknown_fields::run_record_codec,
-};
+use crate::{Data, runtime::host::get_syscall_count, unknown_fields::run_record_codec};
 
 /// A decoded record. Its body is the CBOR array `[retained, value]`.
 pub struct Stored<T> {
@@ -33,12 +30,12 @@ impl<T: Data> Stored<T> {
 
     /// Decodes a record that may only be read. Also returns a replacement to store, if
     /// decoding must not be repeated: it ran a migration step, or a field's default made a syscall,
-    /// as a new collection does, or read the time, the incarnation or the running object.
+    /// as a new collection does.
     pub(crate) fn load(record: &Record) -> (T, Option<Record>) {
-        let get_counts = || (get_syscall_count(), get_environment_read_count());
-        let old_counts = get_counts();
+        let old_syscall_count = get_syscall_count();
         let stored = Self::from_record(record);
-        let is_changed = record.schema_version < T::COMPATIBLE_SINCE || get_counts() != old_counts;
+        let is_changed =
+            record.schema_version < T::COMPATIBLE_SINCE || get_syscall_count() != old_syscall_count;
         // The default of a `#[serde(skip)]` field runs on every read, and changes no record.
         let replacement = is_changed.then(|| stored.to_record()).filter(|new| new != record);
         (stored.value, replacement)

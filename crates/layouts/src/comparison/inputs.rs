@@ -9,7 +9,7 @@ use vatwork_abi::{
 
 use super::{Cause, Comparison, Context, Effect, Result, Segment, Usage};
 use crate::{
-    defaults::{DefaultChange, compare_defaults, has_default, has_trapping_default},
+    defaults::{DefaultChange, compare_defaults, has_default},
     members::MemberIndex,
 };
 
@@ -115,10 +115,6 @@ impl<'a> Comparison<'a> {
             DefaultChange::Unknown => {
                 let text = "has a default that cannot be compared".into();
                 return self.add_difference(segment, Effect::UnknownDefault, text);
-            }
-            DefaultChange::Changed if has_trapping_default(self.new, new, self.budget)? => {
-                "changes its default to one that needs a delivery (if only an added field needs it, \
-                 use #[serde(default = \"function\")] on that field, and keep the struct's Default constant)"
             }
             DefaultChange::Changed => "changes its default",
         };

@@ -64,9 +64,13 @@ macro_rules! component {
                 COMPONENT.write_wrapped_sum(::std::hint::black_box(u8::MAX) + 1)
             }
 
+            // The engine then requires `vatwork build`, and constant defaults.
+            #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
+            extern "C" fn vatwork_needs_build_checks() {}
+
             // Marks the component as used on the host, where nothing is exported.
             let _ = (vatwork_describe, vatwork_describe_defaults, vatwork_deliver);
-            let _ = (vatwork_is_decoding_arguments, vatwork_check_overflow);
+            let _ = (vatwork_is_decoding_arguments, vatwork_check_overflow, vatwork_needs_build_checks);
         };
     };
 }
@@ -149,7 +153,7 @@ impl Component {
         let (manifest, mut layouts, sources) = self.build_description();
         for (container, field_index, source) in sources {
             let body = std::panic::catch_unwind(source.encode).map(|value| value.body);
-            layouts.add_default_value(container, field_index, body.ok().as_slice());
+            layouts.add_default_value(container, field_index, body.ok().as_deref());
         }
         Manifest { layouts: Some(layouts), ..manifest }
     }

@@ -52,20 +52,18 @@ impl Sdk {
 
     /// Returns the module, or the compiler's diagnostics.
     pub fn compile_module(&self, source: &str) -> Result<Vec<u8>, String> {
-        self.run_rustc(source, &["-Copt-level=0"])
+        self.run_rustc(source, &["-Copt-level=0"]).map(mark_as_checked)
     }
 
     /// For tests whose result depends on fuel.
     pub fn compile_optimized_module(&self, source: &str) -> Vec<u8> {
         self.run_rustc(source, &["-Copt-level=3", "-Clto"])
+            .map(mark_as_checked)
             .unwrap_or_else(|error| panic!("{error}"))
     }
 
-    pub fn compile_wrapping_module(&self, source: &str) -> Vec<u8> {
-        self.run_rustc(source, &["-Copt-level=3", "-Coverflow-checks=no"]).unwrap()
-    }
-
-    fn run_rustc(&self, source: &str, flags: &[&str]) -> Result<Vec<u8>, String> {
+    /// Like Cargo, this adds no section that records a check of `overflow-checks`.
+    pub fn run_rustc(&self, source: &str, flags: &[&str]) -> Result<Vec<u8>, String> {
         let output_directory = tempfile::tempdir_in(&self.target_directory).unwrap();
         let library_directory = self.target_directory.join(WASM_TARGET).join("release");
         let mut rustc = create_guest_command("rustc")
@@ -96,6 +94,11 @@ impl Sdk {
     }
 }
 
+pub fn mark_as_checked(mut wasm: Vec<u8>) -> Vec<u8> {
+    vatwork_engine::add_overflow_section(&mut wasm);
+    wasm
+}
+
 /// Returns `source` as the released SDK builds it. The module is stored in `released/`, under
 /// `name` and the hash of `source`.
 pub fn read_released_module(name: &str, source: &str) -> Vec<u8> {
@@ -116,11 +119,19 @@ pub fn load_released_module(name: &str, source: &str) -> Vec<u8> {
     hide_sdk(read_released_module(name, source))
 }
 
+/// Renames the export that distinguishes a module of the current SDK from one of the 0.3 SDK.
+pub fn skip_build_checks(wasm: Vec<u8>) -> Vec<u8> {
+    capitalize_text(wasm, "vatwork_needs_build_checks")
+}
+
 /// Renames the handler by which the engine recognizes a module of the Rust SDK.
-pub fn hide_sdk(mut wasm: Vec<u8>) -> Vec<u8> {
-    const HANDLER: &[u8] = b"vatwork.retry_on_upgrade";
-    while let Some(index) = wasm.windows(HANDLER.len()).position(|window| window == HANDLER) {
-        wasm[index] = b'V';
+pub fn hide_sdk(wasm: Vec<u8>) -> Vec<u8> {
+    capitalize_text(wasm, "vatwork.retry_on_upgrade")
+}
+
+fn capitalize_text(mut wasm: Vec<u8>, text: &str) -> Vec<u8> {
+    while let Some(index) = wasm.windows(text.len()).position(|window| window == text.as_bytes()) {
+        wasm[index].make_ascii_uppercase();
     }
     wasm
 }

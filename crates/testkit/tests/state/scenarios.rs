@@ -11,7 +11,7 @@ use vatwork_sdk::prelude::*;
 use vatwork_testkit::TestCluster;
 
 use crate::{
-    compiler::{CURRENT_SDK, load_released_module},
+    compiler::{CURRENT_SDK, load_released_module, mark_as_checked},
     slow_starts::create_timed_cluster,
 };
 
@@ -527,8 +527,13 @@ fn migration_after_a_rollback_rewrites_records_and_keeps_their_added_fields() {
 
 #[test]
 fn module_without_overflow_checks_is_refused() {
-    let error = describe_module(&CURRENT_SDK.compile_wrapping_module(EXCHANGE)).unwrap_err();
-    assert_contains(&error.message, "overflow-checks = true");
+    let wrapping = CURRENT_SDK.run_rustc(EXCHANGE, &["-Coverflow-checks=no"]).unwrap();
+    let error = describe_module(&mark_as_checked(wrapping)).unwrap_err();
+    assert_contains(&error.message, "built without overflow checks");
+
+    let unrecorded = CURRENT_SDK.run_rustc(EXCHANGE, &[]).unwrap();
+    assert_contains(&describe_module(&unrecorded).unwrap_err().message, "lacks section");
+    describe_module(&mark_as_checked(unrecorded)).unwrap();
 }
 
 #[test]

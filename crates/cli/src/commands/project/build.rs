@@ -3,6 +3,7 @@
 use std::{
     env,
     ffi::OsString,
+    fs,
     path::PathBuf,
     process::{Command, Stdio},
 };
@@ -10,7 +11,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
-use vatwork_engine::toolchain::{WASM_TARGET, create_guest_command};
+use vatwork_engine::{
+    add_overflow_section,
+    toolchain::{WASM_TARGET, create_guest_command},
+};
 use vatwork_types::hash_module;
 
 use super::{sdk::restore_sdk, write_file};
@@ -83,7 +87,9 @@ fn build_component(package: &PackageOptions, output: &OutputOptions) -> Result<(
     );
     restore_sdk(&working_directory)?;
     let artifact = compile_module(package)?;
-    let (wasm, manifest) = input::read_module(&artifact)?;
+    let mut wasm = fs::read(&artifact).with_context(|| format!("cannot read {artifact:?}"))?;
+    add_overflow_section(&mut wasm);
+    let manifest = input::validate_module(&wasm, &artifact)?;
     let path = find_component_directory()?.join(artifact.file_name().unwrap_or_default());
     write_file(&path, &wasm)?;
     let (module, size) = (hash_module(&wasm), wasm.len());

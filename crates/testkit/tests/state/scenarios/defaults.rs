@@ -1,10 +1,14 @@
 //! Defaults that need a delivery, or that are large.
 
+use vatwork_engine::describe_module;
+
 use super::{Deployment, assert_contains, build_module, edit_source};
+use crate::compiler::{CURRENT_SDK, skip_build_checks};
 
 const IDLE_RECORD: &str = include_str!("../sources/idle_record.rs");
 
 /// Adds a field of `field_type` that defaults to `expression`. `build_number` changes only the module's hash.
+/// The module is not validated.
 fn build_with_default(field_type: &str, expression: &str, build_number: u8) -> Vec<u8> {
     let field = format!(r#"#[serde(default = "get_added")] added: {field_type},"#);
     let definitions = format!(
@@ -17,14 +21,24 @@ fn build_with_default(field_type: &str, expression: &str, build_number: u8) -> V
         ("// SET_FIELD", "added: get_added(),"),
         ("component!", &definitions),
     ];
-    build_module(&edit_source(IDLE_RECORD, &replacements)).unwrap_or_else(|error| panic!("{error}"))
+    CURRENT_SDK
+        .compile_module(&edit_source(IDLE_RECORD, &replacements))
+        .unwrap_or_else(|error| panic!("{error}"))
 }
 
-/// `VALUE` in `expression` is changed. A rebuild with the same value needs a migration unless `is_known`.
+/// `VALUE` in `expression` is changed. Unless `is_known`, the module is refused, and if it were of the 0.3 SDK, a
+/// rebuild with the same value would need a migration.
 #[track_caller]
 fn assert_change_needs_migration(field_type: &str, expression: &str, is_known: bool) {
     let [first, rebuilt, changed] = [("1", 1), ("1", 2), ("2", 1)].map(|(value, build_number)| {
-        build_with_default(field_type, &expression.replace("VALUE", value), build_number)
+        let wasm =
+            build_with_default(field_type, &expression.replace("VALUE", value), build_number);
+        if is_known {
+            return wasm;
+        }
+        let refusal = describe_module(&wasm).unwrap_err().message;
+        assert_contains(&refusal, ".added is neither a constant nor an empty collection");
+        skip_build_checks(wasm)
     });
     let mut ledger = Deployment::new(build_module(IDLE_RECORD).unwrap());
     ledger.upgrade(&first).unwrap();
@@ -42,7 +56,7 @@ fn default_that_holds_an_empty_collection_is_compared() {
 }
 
 #[test]
-fn default_that_reads_the_time_is_unknown() {
+fn default_that_reads_the_time_is_refused() {
     assert_change_needs_migration("u64", "get_unix_time_us() + VALUE", false);
 }
 
@@ -58,13 +72,13 @@ fn default_above_the_declared_size_is_compared() {
 }
 
 #[test]
-fn default_that_fills_a_collection_is_unknown() {
+fn default_that_fills_a_collection_is_refused() {
     let expression = "let mut items = Map::new(); items.insert(&0, VALUE); items";
     assert_change_needs_migration("Map<u8, u8>", expression, false);
 }
 
 #[test]
-fn default_with_a_time_threshold_is_unknown() {
+fn default_with_a_time_threshold_is_refused() {
     assert_change_needs_migration(
         "bool",
         "get_unix_time_us() > 1_800_000_000_000_000 + VALUE",
