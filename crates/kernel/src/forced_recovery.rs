@@ -120,7 +120,7 @@ impl Kernel {
 
     fn list_unverified_peers(&self) -> Vec<ShardId> {
         let Some(recovery) = &self.forced_recovery else { return Vec::new() };
-        let shards = self.directory.get_shards().union(&recovery.channel_peers).copied();
+        let shards = self.lifecycle.get_shards().union(&recovery.channel_peers).copied();
         shards
             .filter(|peer| *peer != self.shard && !recovery.consistent_peers.contains(peer))
             .collect()
@@ -162,7 +162,7 @@ impl Kernel {
 
     fn list_late_peers(&mut self) -> Vec<ShardId> {
         let compared_peers = self.store.get(ComparedPeersKey(()));
-        let shards = self.directory.get_shards();
+        let shards = self.lifecycle.get_shards();
         compared_peers.into_iter().flat_map(|peers| shards.difference(peers)).copied().collect()
     }
 

@@ -119,7 +119,7 @@ pub fn compute_poll_interval_us(peer_count: usize) -> u64 {
 
 impl Kernel {
     fn iter_peers(&self) -> impl Iterator<Item = ShardId> {
-        self.directory.get_shards().iter().copied().filter(|peer| *peer != self.shard)
+        self.lifecycle.get_shards().iter().copied().filter(|peer| *peer != self.shard)
     }
 
     /// The timers that were due before this service time need no further poll.

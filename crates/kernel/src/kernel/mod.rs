@@ -28,14 +28,12 @@ use crate::{
     forced_recovery::ForcedRecovery,
     identity::HolderId,
     inspect::activity::ActivityMeter,
-    lifecycle::{
-        modules::Modules, restore_hooks::RestoreHookScan, spawn::ShardDirectory, sweeper::Sweeper,
-    },
+    lifecycle::{Lifecycle, sweeper::Sweeper},
     names::NameAllocator,
     ordering::Ordering,
     promises::{forwarding::Forwarding, settlements::Settlements, upgrade_markers::UpgradeMarkers},
     quota::disk_limits::DiskLimits,
-    scheduler::{GarbageQueue, Scheduler, Task, TaskKind, WorkClass},
+    scheduler::{GarbageQueue, Scheduler},
     session::Sessions,
     storage::{
         CacheAccount, Store,
@@ -65,7 +63,6 @@ pub struct Kernel {
     pub(crate) channels: Channels,
     pub(crate) downstream: Downstream,
     pub(crate) deferred: DeferredSegments,
-    pub(crate) directory: ShardDirectory,
     pub(crate) disk_limits: DiskLimits,
     pub(crate) executions: Executions,
     pub(crate) forced_recovery: Option<ForcedRecovery>,
@@ -73,9 +70,8 @@ pub struct Kernel {
     pub(crate) late_comparison_time: Option<MonotonicTime>,
     pub(crate) forwarding: Forwarding,
     pub(crate) ingress: Ingress,
-    pub(crate) modules: Modules,
+    pub(crate) lifecycle: Lifecycle,
     pub(crate) ordering: Ordering,
-    pub(crate) restore_hook_scan: RestoreHookScan,
     pub(crate) scheduler: Scheduler,
     pub(crate) sessions: Sessions,
     pub(crate) settlements: Settlements,
@@ -87,10 +83,6 @@ pub struct Kernel {
     /// When the row of `unreported_letters` is removed.
     pub(crate) letter_report_end: Option<MonotonicTime>,
     pub(crate) activity: ActivityMeter,
-    /// The components whose last migration under their running module failed since this kernel started.
-    pub(crate) failed_migrations: rustc_hash::FxHashSet<HolderId>,
-    /// A component that was just upgraded, and when its pause began. The next clock reading ends it.
-    pub(crate) unmeasured_pause: Option<(HolderId, MonotonicTime)>,
 
     /// The number and outputs of the unsealed batch. `None` is a withdrawn output.
     pub(crate) batch_number: u64,
@@ -153,14 +145,12 @@ impl Kernel {
             backoff: Backoff::default(),
             downstream: Downstream::default(),
             deferred: DeferredSegments::default(),
-            directory: ShardDirectory::new(seed),
             disk_limits: DiskLimits::default(),
             executions: Executions::default(),
             forwarding: Forwarding::default(),
             ingress: Ingress::default(),
-            modules: Modules::default(),
+            lifecycle: Lifecycle::new(seed),
             ordering: Ordering::default(),
-            restore_hook_scan: RestoreHookScan::default(),
             scheduler: Scheduler::default(),
             sessions: Sessions::default(),
             settlements: Settlements::default(),
@@ -170,8 +160,6 @@ impl Kernel {
             statistics: ShardStatistics::default(),
             letter_report_end: None,
             activity: ActivityMeter::new(now.monotonic),
-            failed_migrations: Default::default(),
-            unmeasured_pause: None,
             batch_number: 1,
             outputs: Vec::new(),
             is_commit_due: false,
@@ -202,10 +190,7 @@ impl Kernel {
         self.load_terminated_trees();
         self.load_module_uses();
         self.report_admin_records();
-        self.restore_hook_scan = RestoreHookScan::new(self.generation);
-        if let Some(time) = self.restore_hook_scan.get_deadline() {
-            self.wake_task_at(Task::for_shard(TaskKind::RestoreHookScan, WorkClass::Sweep), time);
-        }
+        self.begin_restore_hook_scan(self.generation);
     }
 
     /// Ends every session, and continues with names that no lost commit can have issued.
@@ -258,7 +243,7 @@ impl Kernel {
 
     /// Sets the shards that new components can be placed in, each with whether it is dedicated.
     pub fn set_shards(&mut self, shards: impl IntoIterator<Item = (ShardId, bool)>) {
-        self.directory.set_shards(shards);
+        self.lifecycle.set_shards(shards);
         self.schedule_late_comparisons();
     }
 
@@ -301,9 +286,7 @@ impl Kernel {
     pub(crate) fn set_time(&mut self, now: Now) {
         self.now = now;
         self.clock.record_reading(now.monotonic);
-        if let Some((component, start_time)) = self.unmeasured_pause.take() {
-            self.record_pause(component, now.monotonic.duration_since(start_time));
-        }
+        self.record_pause();
     }
 
     fn propose_epoch(&mut self) {

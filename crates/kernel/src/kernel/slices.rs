@@ -38,7 +38,9 @@ impl Kernel {
         let (mut totals, mut report) = (self.read_usage(), SliceReport::default());
         let max_turn_count =
             self.scheduler.get_turn_count().saturating_add(self.config.max_slice_event_count);
-        while self.scheduler.get_turn_count() < max_turn_count && self.unmeasured_pause.is_none() {
+        while self.scheduler.get_turn_count() < max_turn_count
+            && !self.lifecycle.has_unmeasured_pause()
+        {
             let has_foreground_budget = report.foreground_cost < budget.foreground;
             let classes = match (has_foreground_budget, report.background_cost < budget.background)
             {

@@ -56,10 +56,7 @@ impl Kernel {
             TaskKind::Modules => self.run_module_step(),
             TaskKind::Polls => self.run_poll_step(),
             TaskKind::Requests => self.run_request_step(task.owner),
-            TaskKind::RestoreHookScan => {
-                self.scan_restore_hooks();
-                TaskState::from_deadline(self.restore_hook_scan.get_deadline())
-            }
+            TaskKind::RestoreHookScan => self.run_restore_hook_step(),
             TaskKind::SessionReview => self.run_session_review_step(),
             TaskKind::Settlements => self.run_settlement_step(task.owner),
             TaskKind::Sweep => self.run_sweep_step(task),

@@ -1,7 +1,5 @@
 //! Each component's record of its spawn and its most recent upgrade attempts.
 
-use std::time::Duration;
-
 use vatwork_abi::{
     Incarnation, ModuleHash, Reason, Rejection,
     limits::MAX_IDENTIFIER_BYTES,
@@ -49,7 +47,10 @@ impl Kernel {
         history.push(record);
     }
 
-    pub(crate) fn record_pause(&mut self, component: HolderId, pause: Duration) {
+    /// Call it after each clock reading. It ends the pause of an upgrade that has just committed.
+    pub(crate) fn record_pause(&mut self) {
+        let Some((component, start_time)) = self.lifecycle.unmeasured_pause.take() else { return };
+        let pause = self.now.monotonic.duration_since(start_time);
         if let Some(record) =
             self.store.get_mut(HistoryKey(component)).and_then(|all| all.last_mut())
         {

@@ -125,7 +125,7 @@ impl Kernel {
         }
         let found = migration.find_old_record(&mut self.store, version);
         if migration.watchers.is_empty() {
-            self.failed_migrations.remove(&component);
+            self.lifecycle.failed_migrations.remove(&component);
             self.pop_event(component, Lane::Migrations);
             if let Some(reply) = migration.reply {
                 self.resolve_promise(reply, Ok(create_plain_value(&migration.migrated_count)));
@@ -185,7 +185,7 @@ impl Kernel {
         let transaction = match result {
             Ok(transaction) => transaction,
             Err(rejection) => {
-                self.failed_migrations.insert(component);
+                self.lifecycle.failed_migrations.insert(component);
                 return self.reject_event(component, Lane::Migrations, rejection);
             }
         };

@@ -5,12 +5,12 @@ mod feeders;
 mod history;
 mod migration;
 pub mod module_rows;
-pub mod modules;
+mod modules;
 pub mod obsolete;
 mod progress;
 mod record_sample;
 pub mod rejections;
-pub mod restore_hooks;
+mod restore_hooks;
 mod retry_window;
 pub mod spawn;
 mod start_budget;
@@ -18,3 +18,50 @@ pub mod sweeper;
 pub mod termination;
 pub mod upgrade;
 mod upgrade_check;
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashSet;
+use vatwork_types::{MonotonicTime, ShardId};
+
+use self::{modules::Modules, restore_hooks::RestoreHookScan, spawn::ShardDirectory};
+use crate::identity::HolderId;
+
+/// The volatile state of this module. A new leader rebuilds or forgets all of it.
+pub struct Lifecycle {
+    directory: ShardDirectory,
+    modules: Modules,
+    restore_hook_scan: RestoreHookScan,
+    /// The components whose last migration under their running module failed.
+    failed_migrations: FxHashSet<HolderId>,
+    /// A component that was just upgraded, and when its pause began. The next clock reading ends it.
+    unmeasured_pause: Option<(HolderId, MonotonicTime)>,
+}
+
+impl Lifecycle {
+    /// `seed` varies the placement of new components.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            directory: ShardDirectory::new(seed),
+            modules: Modules::default(),
+            restore_hook_scan: RestoreHookScan::default(),
+            failed_migrations: FxHashSet::default(),
+            unmeasured_pause: None,
+        }
+    }
+
+    /// Each shard comes with whether it is dedicated.
+    pub fn set_shards(&mut self, shards: impl IntoIterator<Item = (ShardId, bool)>) {
+        self.directory.set_shards(shards);
+    }
+
+    /// The shards that can host components.
+    pub fn get_shards(&self) -> &BTreeSet<ShardId> {
+        self.directory.get_shards()
+    }
+
+    /// If so, the slice must end, so that the clock is read.
+    pub fn has_unmeasured_pause(&self) -> bool {
+        self.unmeasured_pause.is_some()
+    }
+}

@@ -8,7 +8,7 @@ mod tracker;
 use std::{rc::Rc, task::Poll, time::Duration};
 
 use bytes::Bytes;
-pub use tracker::Modules;
+pub(super) use tracker::Modules;
 use tracker::{ModuleResult, Stage};
 use vatwork_abi::{ModuleHash, services::ServiceError};
 use vatwork_types::{
@@ -39,20 +39,20 @@ impl Kernel {
             self.adjust_module_use(module, 0);
         }
         // The previous leader may have written only some of a module's chunks.
-        for module in self.modules.list_unneeded_modules() {
+        for module in self.lifecycle.modules.list_unneeded_modules() {
             if self.read_module(module).is_none() {
                 self.delete_module(module);
             }
         }
         // It may also have been retaining one. The timer deletes those that nothing asks for again.
-        if let Some(&module) = self.modules.list_unneeded_modules().first() {
+        if let Some(&module) = self.lifecycle.modules.list_unneeded_modules().first() {
             self.retain_dry_run_module(module);
         }
     }
 
     /// After `Pending`, `waiter` is woken to ask again.
     pub(crate) fn load_module(&mut self, hash: ModuleHash, waiter: HolderId) -> Poll<ModuleResult> {
-        if let Some(result) = self.modules.request_module(hash, waiter) {
+        if let Some(result) = self.lifecycle.modules.request_module(hash, waiter) {
             return result;
         }
         if self.store.get(ModuleUseKey(hash)).is_none() {
@@ -67,32 +67,32 @@ impl Kernel {
     }
 
     pub(crate) fn receive_module(&mut self, hash: ModuleHash, wasm: Option<Bytes>) {
-        if !self.modules.is_fetching(hash) {
+        if !self.lifecycle.modules.is_fetching(hash) {
             return;
         }
         let Some(wasm) = wasm else {
             return self.fail_module(hash, ServiceError::UnknownModule { module: hash });
         };
         self.engine.prepare_module(hash, wasm.clone());
-        self.modules.set_stage(hash, Stage::Compiling { wasm: wasm.clone() });
+        self.lifecycle.modules.set_stage(hash, Stage::Compiling { wasm: wasm.clone() });
         self.poll_compilation(hash, wasm);
     }
 
     pub(super) fn retain_dry_run_module(&mut self, hash: ModuleHash) {
-        let retention_end = self.modules.retain_module(hash, self.now.monotonic);
+        let retention_end = self.lifecycle.modules.retain_module(hash, self.now.monotonic);
         self.wake_task_at(MODULE_TASK, retention_end);
     }
 
     pub(crate) fn run_module_step(&mut self) -> TaskState {
-        if self.modules.expire_retention(self.now.monotonic) {
+        if self.lifecycle.modules.expire_retention(self.now.monotonic) {
             self.delete_unused_modules();
         }
-        for (hash, stage) in self.modules.list_unfinished_modules() {
+        for (hash, stage) in self.lifecycle.modules.list_unfinished_modules() {
             if let Stage::Compiling { wasm } = stage {
                 self.poll_compilation(hash, wasm);
             }
         }
-        TaskState::from_deadline(self.modules.get_retention_end())
+        TaskState::from_deadline(self.lifecycle.modules.get_retention_end())
     }
 
     fn poll_compilation(&mut self, hash: ModuleHash, wasm: Bytes) {
@@ -115,11 +115,11 @@ impl Kernel {
     fn store_module(&mut self, hash: ModuleHash, wasm: Bytes, module: Rc<dyn GuestModule>) {
         if self.store.get(ModuleUseKey(hash)).is_some() {
             self.finish_module(hash, module);
-        } else if self.modules.is_awaited(hash) {
+        } else if self.lifecycle.modules.is_awaited(hash) {
             self.adjust_module_use(hash, 0);
             self.store_chunk(hash, wasm, 0, module);
         } else {
-            self.modules.remove_module(hash);
+            self.lifecycle.modules.remove_module(hash);
         }
     }
 
@@ -134,12 +134,14 @@ impl Kernel {
         self.store.write_uncached(ModuleChunkKey(hash, chunk_index), &chunk);
         self.is_commit_due = true;
         let batch_number = self.batch_number;
-        self.modules.set_stage(hash, Stage::Committing { batch_number, chunk_index, wasm, module });
+        self.lifecycle
+            .modules
+            .set_stage(hash, Stage::Committing { batch_number, chunk_index, wasm, module });
     }
 
     /// Writes the next chunk of each module whose previous one has committed.
     pub(crate) fn release_stored_modules(&mut self, applied_number: u64) {
-        for (hash, stage) in self.modules.list_unfinished_modules() {
+        for (hash, stage) in self.lifecycle.modules.list_unfinished_modules() {
             if let Stage::Committing { batch_number, chunk_index, wasm, module } = stage
                 && batch_number <= applied_number
             {
@@ -152,12 +154,15 @@ impl Kernel {
     }
 
     fn finish_module(&mut self, hash: ModuleHash, module: Rc<dyn GuestModule>) {
-        self.modules.set_stage(hash, Stage::Ready(module));
-        self.modules.iter_waiters(hash).for_each(|waiter| self.scheduler.wake_component(waiter));
+        self.lifecycle.modules.set_stage(hash, Stage::Ready(module));
+        self.lifecycle
+            .modules
+            .iter_waiters(hash)
+            .for_each(|waiter| self.scheduler.wake_component(waiter));
     }
 
     fn fail_module(&mut self, hash: ModuleHash, error: ServiceError) {
-        for waiter in self.modules.fail_module(hash, error) {
+        for waiter in self.lifecycle.modules.fail_module(hash, error) {
             self.scheduler.wake_component(waiter);
         }
     }
@@ -165,19 +170,19 @@ impl Kernel {
     pub(crate) fn adjust_module_use(&mut self, hash: ModuleHash, delta: i64) {
         let use_count = self.store.get_slot(ModuleUseKey(hash)).get_or_insert_default();
         adjust_count(use_count, delta);
-        self.modules.set_use_count(hash, *use_count);
+        self.lifecycle.modules.set_use_count(hash, *use_count);
     }
 
     /// Withdraws the module requests of `component`, whose lanes ask again for what they still
     /// need, and deletes the modules that nothing uses or awaits.
     pub(crate) fn prune_modules(&mut self, component: HolderId) {
         self.scheduler.wake_component(component);
-        self.modules.withdraw_requests(component);
+        self.lifecycle.modules.withdraw_requests(component);
         self.delete_unused_modules();
     }
 
     fn delete_unused_modules(&mut self) {
-        for hash in self.modules.list_unneeded_modules() {
+        for hash in self.lifecycle.modules.list_unneeded_modules() {
             let is_starting = self.executions.yielded.values().any(
                 |delivery| matches!(&delivery.purpose, Purpose::Start(plan) if plan.module == hash),
             );
@@ -188,7 +193,7 @@ impl Kernel {
     }
 
     fn delete_module(&mut self, hash: ModuleHash) {
-        self.modules.remove_module(hash);
+        self.lifecycle.modules.remove_module(hash);
         self.store.delete(ModuleUseKey(hash));
         (0..MAX_CHUNK_COUNT).for_each(|index| self.store.delete(ModuleChunkKey(hash, index)));
     }

@@ -14,6 +14,7 @@ use crate::{
     delivery::{Purpose, dead_letters::describe_reason},
     identity::{HolderId, Identity},
     names::get_root_name,
+    scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         KeyRange,
         rows::{Event, Lane},
@@ -28,21 +29,21 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The progress of the scan. Each leader starts it again.
 #[derive(Default)]
-pub struct RestoreHookScan {
+pub(super) struct RestoreHookScan {
     remaining: KeyRange,
     next_page_time: MonotonicTime,
 }
 
 impl RestoreHookScan {
     /// No hook can be due in generation 0, which never follows another.
-    pub fn new(generation: u32) -> Self {
+    fn new(generation: u32) -> Self {
         match generation {
             0 => Self::default(),
             _ => Self { remaining: KeyRange::from_prefix::<RestoreHookKey>(()), ..Self::default() },
         }
     }
 
-    pub fn get_deadline(&self) -> Option<MonotonicTime> {
+    fn get_deadline(&self) -> Option<MonotonicTime> {
         (!self.remaining.is_empty()).then_some(self.next_page_time)
     }
 }
@@ -111,8 +112,20 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn scan_restore_hooks(&mut self) {
-        let (scan, now) = (&mut self.restore_hook_scan, self.now.monotonic);
+    pub(crate) fn begin_restore_hook_scan(&mut self, generation: u32) {
+        self.lifecycle.restore_hook_scan = RestoreHookScan::new(generation);
+        if let Some(time) = self.lifecycle.restore_hook_scan.get_deadline() {
+            self.wake_task_at(Task::for_shard(TaskKind::RestoreHookScan, WorkClass::Sweep), time);
+        }
+    }
+
+    pub(crate) fn run_restore_hook_step(&mut self) -> TaskState {
+        self.scan_restore_hooks();
+        TaskState::from_deadline(self.lifecycle.restore_hook_scan.get_deadline())
+    }
+
+    fn scan_restore_hooks(&mut self) {
+        let (scan, now) = (&mut self.lifecycle.restore_hook_scan, self.now.monotonic);
         if scan.get_deadline().is_none_or(|deadline| deadline > now) {
             return;
         }

@@ -30,7 +30,7 @@ use crate::{
 const MAX_LABEL_COUNT: usize = 64;
 
 /// The shards that components can be placed in.
-pub struct ShardDirectory {
+pub(super) struct ShardDirectory {
     all_shards: BTreeSet<ShardId>,
     /// The shards that are not dedicated, in order.
     shared_shards: Vec<ShardId>,
@@ -87,9 +87,11 @@ impl Kernel {
             self.store.get_usage_mut(parent).spawn_count += 1;
         }
         match placement {
-            Placement::Any => Ok(self.directory.select_shard().unwrap_or(self.shard)),
+            Placement::Any => Ok(self.lifecycle.directory.select_shard().unwrap_or(self.shard)),
             Placement::Shard(shard) => Some(ShardId(shard))
-                .filter(|shard| *shard == self.shard || self.directory.all_shards.contains(shard))
+                .filter(|shard| {
+                    *shard == self.shard || self.lifecycle.directory.all_shards.contains(shard)
+                })
                 .ok_or_else(|| create_failure(&ServiceError::UnknownShard { shard })),
         }
     }

@@ -36,7 +36,7 @@ impl Kernel {
         self.prune_modules(component);
         self.remove_restore_hook(component);
         self.activity.record_termination(component);
-        self.failed_migrations.remove(&component);
+        self.lifecycle.failed_migrations.remove(&component);
         self.mark_trapped_watcher(component);
         self.sweep_holder(component);
         self.discard_flushes(component);

@@ -212,8 +212,8 @@ impl Kernel {
             self.record_final_traps(component, ended_incarnation);
             self.store.get_usage_mut(component).incarnation_trap_count = 0;
             self.sweep_incarnation(component, ended_incarnation);
-            self.failed_migrations.remove(&component);
-            self.unmeasured_pause = Some((component, plan.pause_start));
+            self.lifecycle.failed_migrations.remove(&component);
+            self.lifecycle.unmeasured_pause = Some((component, plan.pause_start));
         }
     }
 

@@ -168,7 +168,7 @@ impl Kernel {
         let root_kind = schemas.iter().position(|owner| *owner == root_kind);
         let root_kind = SchemaIndex(root_kind.expect("the root kind has a schema"));
         let can_migrate = matches!(self.store.get_component(component).status, Status::Running)
-            && !self.failed_migrations.contains(&component)
+            && !self.lifecycle.failed_migrations.contains(&component)
             && self.find_obsolescence(component).is_none();
         let has_freed_root_kind = self.store.get(FreedRootKindKey(component)).is_some();
         let sample = LazyCell::new(|| read_record_sample(&mut self.store, component, root_kind));

@@ -129,7 +129,7 @@ impl Kernel {
 
     fn list_unconfirmed_shards(&self, tree: ComponentId) -> BTreeSet<ShardId> {
         let TreeTerminations { unfinished_trees, confirmations } = &self.trees.terminations;
-        let peers = self.directory.get_shards().difference(&confirmations[&tree]).copied();
+        let peers = self.lifecycle.get_shards().difference(&confirmations[&tree]).copied();
         let own_shard = unfinished_trees.contains(&tree).then_some(self.shard);
         peers.filter(|shard| *shard != self.shard).chain(own_shard).collect()
     }
@@ -153,7 +153,7 @@ impl Kernel {
             }
             // Otherwise the peer is asked again, until this shard knows every shard that it knows.
             TreeSignal::Terminated { tree, shard_count }
-                if shard_count <= self.directory.get_shards().len() =>
+                if shard_count <= self.lifecycle.get_shards().len() =>
             {
                 self.receive_tree_confirmation(peer, tree);
             }
@@ -167,7 +167,7 @@ impl Kernel {
             return self.receive_tree_confirmation(self.shard, tree);
         }
         let signal =
-            TreeSignal::Terminated { tree, shard_count: self.directory.get_shards().len() };
+            TreeSignal::Terminated { tree, shard_count: self.lifecycle.get_shards().len() };
         self.channels.get_signals_mut(host).trees.push(signal);
     }
 
