@@ -30,10 +30,10 @@ def check_accounts(histories: list[list[dict]]) -> Iterator[str]:
                 last_id = rewrite["id"]
 
 
-async def check_added_fields(context: Context, fault_kinds: tuple[str, ...], module_name: str = "accounts") -> None:
+async def check_added_fields(context: Context, fault_kinds: tuple[str, ...]) -> None:
     """Each fault meets one change of version, which alternates between a rollback and an upgrade."""
     cluster, http, generator = context.cluster, context.workload.http, context.generator
-    modules = {version: context.module_directory / f"{module_name}_v{version}.wasm" for version in (1, 2)}
+    modules = {version: context.module_directory / f"accounts_v{version}.wasm" for version in (1, 2)}
     await cluster.query_json("deploy", "accounts", modules[1], "--shard", 1)
     histories: list[list[dict]] = [[] for _ in range(ACCOUNT_COUNT)]
     is_stopping = False

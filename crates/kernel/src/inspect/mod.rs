@@ -149,7 +149,9 @@ impl Kernel {
             Status::Spawning => return None,
             Status::Running => (self.find_obsolescence(holder))
                 .map_or(ComponentStatus::Running, |reason| ComponentStatus::Suspended { reason }),
-            Status::Suspended { reason, .. } => ComponentStatus::Suspended { reason },
+            Status::Suspended { reason, .. } => ComponentStatus::Suspended {
+                reason: self.find_obsolescence(holder).unwrap_or(reason),
+            },
             Status::Terminated { reason, .. } => ComponentStatus::Terminated { reason },
         };
         let usage = self.store.get_usage(holder);
