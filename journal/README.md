@@ -19,6 +19,7 @@ open bugs.
 - [The body codec: cbor4ii's items under our own serde adapter](design/body-codec.md)
 - [Bounded entries and packets](design/bounded-entries.md)
 - [Scans over deleted rows](design/bounded-scans.md)
+- [The build states what the kernel used to infer](design/build-checks.md)
 - [One budget for the row caches](design/cache-budget.md)
 - [The changes of 0.3, and what each cost](design/changes-of-0.3.md)
 - [Coalescing a client's frames](design/client-coalescing.md)
@@ -36,6 +37,7 @@ open bugs.
 - [Where the time of a failover goes](design/failover-time.md)
 - [False channel items](design/false-channel-items.md)
 - [A hub's packets, and bulk data on a link](design/fan-in.md)
+- [The kernel keeps no field in place](design/fields-in-place.md)
 - [Flows and credit](design/flows.md)
 - [Format version 3 needs a stop of all nodes](design/format-version-3.md)
 - [Format versions, migration and the cluster version](design/format-versions.md)
@@ -67,6 +69,7 @@ open bugs.
 - [A node's memory](design/node-memory.md)
 - [Review of the node, the clients and the benchmarks](design/node-review.md)
 - [Threads, sockets and memory of a node](design/node-threads.md)
+- [Old modules are refused, and their data opens whole](design/old-modules.md)
 - [Certificates, tokens and the service unit](design/operator-tools.md)
 - [An oracle for the order of proofs and timers](design/order-oracle.md)
 - [Performance of releases 0.1 to 0.3](design/performance-up-to-0.3.md)

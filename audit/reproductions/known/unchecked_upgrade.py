@@ -32,7 +32,8 @@ def check_old_modules():
     cluster.call_method("desk_get_limits", "request_quote", market=refer_to("market_get_limits"))
     cluster.convert_with_old_modules()
     for first_features, features, method, expected in CASES:
-        desk, unchanged = f"desk_{method}", build_module("undeclared", first_features)
+        # The rebuild of a renamed key variant needs its Rust name as an alias.
+        desk, unchanged = f"desk_{method}", build_module("undeclared", first_features.replace("key", "key,alias"))
         second = unchanged if IS_CONTROL else build_module("undeclared", features)
         print(features, result := cluster.run_command("upgrade", desk, second))
         if result.exit_code != 0:

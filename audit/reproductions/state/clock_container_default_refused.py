@@ -1,32 +1,44 @@
-# test: pass requires=release-0.3 --sdk-0.3
-# test: pass --unconfirmed
-"""An upgrade that adds a field to a `#[serde(default)]` struct must be accepted, also if its default is the time.
+# test: pass
+# test: pass requires=release-0.3 --release-0.3
+"""The build must refuse a `#[serde(default)]` struct whose default is the time, and a constant one must be accepted.
 
-In the control that default is a constant. With `--unconfirmed` the current SDK's build must refuse the time instead.
+With `--release-0.3` that release has built and deployed the former, which must run, and accept an upgrade once confirmed.
 """
 
+import os
 import sys
 
-from harness import IS_CONTROL, Cluster, CommandError, build_module, run_reproduction
+from harness import Cluster, build_module, run_reproduction
 
-FLAGS = ["--allow-removed-methods"]
+from audit.builds import BuildError
+
+SOURCE_NAME = "clock_container_default_refused.rs"
 
 
-def find_unrefused_build():
+def find_refusal_violations():
+    with Cluster(1) as cluster:
+        cluster.deploy("desk", build_module(SOURCE_NAME, "v1"))
+        assert cluster.try_upgrade("desk", build_module(SOURCE_NAME, "v2,control"))
     try:
-        build_module("clock_container_default_refused.rs", "v2")
-    except CommandError as error:
+        build_module(SOURCE_NAME, "v2")
+    except BuildError as error:
         return [] if "Compute the value in a migration step" in str(error) else [str(error)]
     return ["a default that reads the time is accepted"]
 
 
-def find_violations():
-    v1 = build_module("clock_container_default_refused.rs", "v1")
-    v2 = build_module("clock_container_default_refused.rs", "v2,control" if IS_CONTROL else "v2")
-    with Cluster() as cluster:
-        cluster.deploy("desk", v1)
-        is_accepted = cluster.try_upgrade("desk", v2, *FLAGS)
-    return [] if is_accepted else [f"the upgrade is refused with flags={FLAGS}"]
+def find_release_violations():
+    cluster = Cluster(1)
+    cluster.binary = os.environ["VATWORK_0_3_BINARY"]
+    sampled = build_module(SOURCE_NAME, "v2", cluster.binary)
+    with cluster:
+        cluster.deploy("desk", sampled)
+        cluster.upgrade_nodes()
+        cluster.call("desk", "submit_order", order={})
+        for module in (build_module(SOURCE_NAME, "v1"), sampled):
+            verdicts = [cluster.try_upgrade("desk", module, *flags) for flags in ([], ["--allow-removed-methods"])]
+            if verdicts != [False, True]:
+                return [f"the upgrade to {module=} does not depend on the confirmation"]
+    return []
 
 
-run_reproduction(find_unrefused_build if "--unconfirmed" in sys.argv else find_violations)
+run_reproduction(find_release_violations if "--release-0.3" in sys.argv else find_refusal_violations)

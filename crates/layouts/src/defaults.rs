@@ -53,7 +53,9 @@ pub fn compare_defaults(
         // The new function may be the fix of one that panics.
         [Some(""), Some(new)] if !new.is_empty() => return Ok(DefaultChange::Unknown),
         [Some(old), Some(new)] if is_constant(old) != is_constant(new) => {
-            return Ok(DefaultChange::Changed);
+            // Samples that release 0.3 stored can prove a change, but not its absence.
+            let is_equal = old.split(' ').all(|old| new.split(' ').all(|new| old == new));
+            return Ok(if is_equal { DefaultChange::Unknown } else { DefaultChange::Changed });
         }
         [Some(old), Some(_)] if !old.is_empty() => return Ok(DefaultChange::Unknown),
         _ if old_field.default != new_field.default => return Ok(DefaultChange::Changed),

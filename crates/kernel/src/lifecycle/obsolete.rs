@@ -118,3 +118,61 @@ fn collect_causes(reader: &dyn StateReader) -> BTreeMap<HolderId, String> {
     }
     causes
 }
+
+#[cfg(test)]
+mod tests {
+    use std::rc::Rc;
+
+    use vatwork_layouts::stamps::Stamps;
+    use vatwork_native_engine::create_manifest;
+    use vatwork_types::{format::Rows, state::RowVisitor};
+
+    use super::*;
+    use crate::storage::{Key, encode};
+
+    const OLD_MODULE: ModuleHash = ModuleHash([1; 32]);
+    const NEW_MODULE: ModuleHash = ModuleHash([2; 32]);
+
+    #[derive(Default)]
+    struct Shard {
+        rows: Rows,
+        scanned_tags: std::cell::RefCell<Vec<u8>>,
+    }
+
+    impl StateReader for Shard {
+        fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+            self.rows.get(key).cloned()
+        }
+
+        fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>) {
+            self.scanned_tags.borrow_mut().push(start[0]);
+            let mut rows = self.rows.range(start.to_vec()..end.to_vec());
+            _ = rows.try_for_each(|(key, value)| visit(key, value));
+        }
+    }
+
+    impl Shard {
+        fn insert_row<K: Key>(&mut self, key: K, row: K::Row) {
+            self.rows.insert(key.to_bytes(), encode(&row));
+        }
+    }
+
+    #[test]
+    fn components_are_scanned_only_for_a_user_of_an_old_module_that_has_no_stamps() {
+        let holder = HolderId { is_session: false, epoch: 1, counter: 1 };
+        for (module, has_stamps) in [(NEW_MODULE, true), (OLD_MODULE, true), (OLD_MODULE, false)] {
+            let mut shard = Shard::default();
+            let manifest = create_manifest(&[], &["vatwork.retry_on_upgrade"], 1);
+            shard.insert_row(ManifestKey(OLD_MODULE), manifest);
+            shard.insert_row(ModuleUseKey(OLD_MODULE), 1);
+            let mut row = Component::new(Status::Running, module, BTreeMap::new());
+            row.previous_module = (module == NEW_MODULE).then_some(OLD_MODULE);
+            shard.insert_row(ComponentKey(holder), row);
+            if has_stamps {
+                shard.insert_row(StampsKey(holder), Rc::new(Stamps::new(module, Vec::new())));
+            }
+            assert_eq!(collect_causes(&shard).contains_key(&holder), module == OLD_MODULE);
+            assert_eq!(shard.scanned_tags.borrow().contains(&ComponentKey::TAG), !has_stamps);
+        }
+    }
+}

@@ -740,8 +740,9 @@ fn upgrade_from_a_module_without_layouts_is_refused_where_its_text_shows_a_risk(
     ] {
         Component::with_record(old).assert_refused(new, expected);
     }
-    Component::with_record(infer_state::<Set<Confirmed>>())
-        .upgrade(declare_state::<Set<Confirmed>>());
+    let mut component = Component::with_record(infer_state::<Set<Confirmed>>());
+    component.sample.has_all_keys = true;
+    component.upgrade(declare_state::<Set<Confirmed>>());
 }
 
 #[test]

@@ -22,7 +22,7 @@ impl Account {
 
     pub fn read_state(&self) -> String {
         let describe = |account: &Self| format!("{:?}", Self { child: None, ..account.clone() });
-        describe(self) + &self.child.unwrap().read(describe)
+        describe(self) + &self.child.unwrap().read(describe).unwrap()
     }
 
     pub fn clear_hold(&mut self) {
