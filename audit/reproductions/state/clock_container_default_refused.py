@@ -10,7 +10,7 @@ import sys
 
 from harness import Cluster, build_module, run_reproduction
 
-from audit.builds import BuildError
+from audit.builds import CommandError
 
 SOURCE_NAME = "clock_container_default_refused.rs"
 
@@ -21,7 +21,7 @@ def find_refusal_violations():
         assert cluster.try_upgrade("desk", build_module(SOURCE_NAME, "v2,control"))
     try:
         build_module(SOURCE_NAME, "v2")
-    except BuildError as error:
+    except CommandError as error:
         return [] if "Compute the value in a migration step" in str(error) else [str(error)]
     return ["a default that reads the time is accepted"]
 
