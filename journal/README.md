@@ -41,6 +41,7 @@ open bugs.
 - [Flows and credit](design/flows.md)
 - [Format version 3 needs a stop of all nodes](design/format-version-3.md)
 - [Format versions, migration and the cluster version](design/format-versions.md)
+- [Rejections that pass through tail calls and followers](design/forwarded-rejections.md)
 - [Losses beyond a group's tolerance](design/founding.md)
 - [Fuzzing](design/fuzzing.md)
 - [Resetting guest memory between deliveries](design/guest-memory-reset.md)

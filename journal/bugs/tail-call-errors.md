@@ -7,8 +7,8 @@
 **Cause.** Both versions declare `Reply<()>`, and their layouts are equal. The method's code chooses the callee at run time, possibly in a later handler or
 from a stored reference, and `Resolver::reject` takes any error.
 
-**Open.** No comparison of types can see the change. Declaring `Result<Reply<T>, E>` does not help, because nothing ties `E` to the callee's error.
-These designs were considered and not built:
+**Fixed** by [an error parameter](../design/forwarded-rejections.md). No comparison of types can see the change. Declaring `Result<Reply<T>, E>` does not help, because nothing ties `E` to the callee's error.
+These designs were rejected at first:
 
 - An error parameter on `Reply`, `Promise` and `Resolver` would break every program that makes a tail call to a method with a typed error.
 - Refusing every upgrade of a method that returns a `Reply` would refuse most safe upgrades.
@@ -30,5 +30,5 @@ still depend on how a body is spelt, and any construct that the copy mishandles 
 
 ## Tests
 
-`known/tail_call_changes_error_type` and `known/declared_error_hides_tail_call` are expected failures.
+`crates/sdk/tests/compile_errors/tail_calls.rs` has the changes that no longer compile.
 `known/conditional_argument_breaks_build` and `known/log_line_changes_error_type` failed with that fix, and pass without it.

@@ -1,10 +1,5 @@
 # test: pass
-# test: fail --call
-# known issue: Hangs and crashes
-# trigger: A callee relays a stored upgrade rejection, and its caller retries after a successful call, or after several
-#   timers
-# effect: The retries [never end](journal/bugs/relayed-upgrade-rejection.md).
-# avoid: Limit the attempts, or use `retry_on_upgrade()`.
+# test: pass --call
 """Retries of a relayed upgrade rejection must end, also if each passes through a timer.
 
 The control uses no timer. With --call, each retry follows a successful call instead.

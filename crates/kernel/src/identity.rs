@@ -94,6 +94,9 @@ pub struct Resolver {
     pub wait_count: u32,
     /// Only the watchers of its creating delivery can get the outcome; see [`crate::ordering::exits`].
     pub is_private: bool,
+    /// A delivery of the call has committed effects, and then passed this resolver on; see
+    /// [`crate::delivery::forwarded_rejections`].
+    pub has_prior_effects: bool,
 }
 
 /// The encoding of a [`Resolver`]. Format version 3 had no flags.
@@ -107,10 +110,14 @@ struct StoredResolver {
 
 const MAX_STORED_WAIT_COUNT: u32 = (1 << 28) - 1;
 const PRIVATE_FLAG: u32 = 1 << 30;
+const PRIOR_EFFECTS_FLAG: u32 = 1 << 31;
 
 impl From<Resolver> for StoredResolver {
-    fn from(Resolver { promise, creator, role, wait_count, is_private }: Resolver) -> Self {
-        let flags = PRIVATE_FLAG * u32::from(is_private);
+    fn from(resolver: Resolver) -> Self {
+        let Resolver { promise, creator, role, wait_count, is_private, has_prior_effects } =
+            resolver;
+        let flags = (PRIVATE_FLAG * u32::from(is_private))
+            | (PRIOR_EFFECTS_FLAG * u32::from(has_prior_effects));
         let wait_count_and_flags = wait_count.min(MAX_STORED_WAIT_COUNT) | flags;
         Self { promise, creator, role, wait_count_and_flags }
     }
@@ -121,7 +128,8 @@ impl From<StoredResolver> for Resolver {
         let StoredResolver { promise, creator, role, wait_count_and_flags } = stored;
         let wait_count = wait_count_and_flags & MAX_STORED_WAIT_COUNT;
         let is_private = wait_count_and_flags & PRIVATE_FLAG != 0;
-        Self { promise, creator, role, wait_count, is_private }
+        let has_prior_effects = wait_count_and_flags & PRIOR_EFFECTS_FLAG != 0;
+        Self { promise, creator, role, wait_count, is_private, has_prior_effects }
     }
 }
 
@@ -131,7 +139,7 @@ pub enum ResolverRole {
     Call,
     /// The result of a call, handed to another component. `Terminated` is wrapped as a cause.
     ForwardedCall,
-    /// Created by `CreatePromise`.
+    /// Created by `CreatePromise`, and not yet made the result of a call.
     Explicit,
     /// A sequential call that has yet to reach its inbox, where this becomes `Call`.
     SequentialCall,
@@ -150,7 +158,7 @@ pub enum ResolverRole {
 
 impl Resolver {
     pub fn new(promise: PromiseId, creator: HolderId, role: ResolverRole) -> Self {
-        Self { promise, creator, role, wait_count: 0, is_private: false }
+        Self { promise, creator, role, wait_count: 0, is_private: false, has_prior_effects: false }
     }
 
     pub fn get_creator(self) -> Sender {
@@ -160,6 +168,17 @@ impl Resolver {
     /// False only for a session's promise without a name, which nobody else can hold.
     pub fn may_have_followers(self) -> bool {
         !self.creator.is_session || self.wait_count > 0
+    }
+
+    pub fn is_explicit(self) -> bool {
+        self.into_transient().role == ResolverRole::Explicit
+    }
+
+    /// This explicit resolver as the reply of a message, which may be to its holder.
+    pub fn into_call(self, is_own_message: bool) -> Self {
+        let role = if is_own_message { ResolverRole::Call } else { ResolverRole::ForwardedCall };
+        let call = Self { role, ..self };
+        if self.role == ResolverRole::DurableExplicit { call.into_durable() } else { call }
     }
 
     /// This resolver as another component receives it.
@@ -280,7 +299,7 @@ impl Identity {
 pub struct RetryChain {
     /// Consecutive rejections. 0 for a call that responds to none.
     pub length: u8,
-    /// The highest incarnation among the chain's upgrade rejections.
+    /// The incarnation whose end began the chain, or 0 if another rejection did.
     pub incarnation: Incarnation,
 }
 

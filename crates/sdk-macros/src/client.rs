@@ -78,8 +78,10 @@ pub fn generate_client_methods(client: &Ident, functions: &[Function]) -> TokenS
         let (wire_name, output) = (function.get_wire_name(), generate_output_type(function));
         // An unsupported result type is then reported at that type, and not at the attribute.
         let span = function.return_type.span();
+        let return_type = &function.return_type;
+        let error = quote_spanned!(span=> <#return_type as ::vatwork_sdk::MethodResult>::DeclaredError);
         Some(function.generate_builder(
-            quote_spanned!(span=> ::vatwork_sdk::Call<#output, #is_idempotent>),
+            quote_spanned!(span=> ::vatwork_sdk::Call<#output, #is_idempotent, #error>),
             |arguments| quote_spanned!(span.resolved_at(Span::call_site())=> ::vatwork_sdk::Call::new(self.0, #wire_name, &#arguments)),
         ))
     });

@@ -10,6 +10,7 @@ mod layout;
 mod object;
 mod serde_options;
 mod structure;
+mod tail_calls;
 mod unknown_fields;
 mod versioning;
 

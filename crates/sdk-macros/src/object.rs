@@ -11,6 +11,7 @@ use crate::{
     client::{generate_client_methods, generate_reference_type},
     dispatch,
     function::{Function, Role},
+    tail_calls::bind_tail_calls,
 };
 
 /// Emits the author's block even after an error, so that the error is the only one reported.
@@ -19,6 +20,9 @@ pub fn expand_object(options: TokenStream, mut block: ItemImpl) -> TokenStream {
         .map_or_else(Error::into_compile_error, |definition| definition.generate_items());
     for item in &mut block.items {
         if let ImplItem::Fn(function) = item {
+            if matches!(function.vis, Visibility::Public(_)) {
+                bind_tail_calls(function);
+            }
             function.attrs.retain(|attribute| Role::from_attribute(attribute).is_none());
         }
     }

@@ -94,9 +94,9 @@ impl<T: Data> Data for Promise<T> {
 #[derive(Serialize, Deserialize)]
 #[serde(transparent, bound = "")]
 #[must_use = "dropping a resolver rejects its promise"]
-pub struct Resolver<T> {
+pub struct Resolver<T, E = Error> {
     name: Name<{ NameKind::Resolver as u8 }>,
-    value_type: PhantomData<fn(T)>,
+    value_type: PhantomData<fn(T, E)>,
 }
 
 /// Whether a resolver still decided its promise when it was used.
@@ -116,7 +116,7 @@ impl ResolverStatus {
     }
 }
 
-impl<T: Data> Resolver<T> {
+impl<T: Data, E> Resolver<T, E> {
     pub(crate) fn from_name(name: LocalName) -> Self {
         Self { name: Name(name), value_type: PhantomData }
     }
@@ -129,21 +129,23 @@ impl<T: Data> Resolver<T> {
         self.apply_resolution(Resolution::Fulfill(encode(&value)))
     }
 
-    /// Rejects the promise with `Failed`. Unlike returning `Err`, this rolls nothing back.
-    pub fn reject(self, error: impl Into<Error>) -> ResolverStatus {
-        self.apply_resolution(Resolution::Reject(*error.into().0))
+    /// Rejects the promise with `Failed`. Unlike returning `Err`, this rolls nothing back, but
+    /// the caller concludes that nothing is left of its call: undo this component's effects first.
+    pub fn reject(self, error: impl Into<E>) -> ResolverStatus
+    where
+        E: Into<Error>,
+    {
+        self.apply_resolution(Resolution::Reject(*error.into().into().0))
     }
 
-    pub fn settle(self, result: Result<T, impl Into<Error>>) -> ResolverStatus {
+    pub fn settle(self, result: Result<T, impl Into<E>>) -> ResolverStatus
+    where
+        E: Into<Error>,
+    {
         match result {
             Ok(value) => self.resolve(value),
             Err(error) => self.reject(error),
         }
-    }
-
-    /// Makes the promise settle as `promise` does. This component stops being its decider.
-    pub fn follow(self, promise: Promise<T>) -> ResolverStatus {
-        self.apply_resolution(Resolution::Follow { promise: promise.name.0 })
     }
 
     /// Lets later versions of this component settle the promise, so an upgrade does not reject it.
@@ -152,30 +154,43 @@ impl<T: Data> Resolver<T> {
         self
     }
 
+    /// Makes the error untyped, so that the promise can get any. No upgrade check covers it then.
+    pub fn erase_error(self) -> Resolver<T> {
+        Resolver::from_name(self.name.0)
+    }
+
     fn apply_resolution(self, resolution: Resolution) -> ResolverStatus {
         ResolverStatus::from_syscall(Syscall::Resolve { resolver: self.name.0, resolution })
     }
 }
 
-impl<T> fmt::Debug for Resolver<T> {
+impl<T: Data> Resolver<T> {
+    /// Makes the promise settle as `promise` does. This component stops being its decider. A promise's
+    /// errors are untyped, so a resolver with a declared error needs [`Self::erase_error`] first.
+    pub fn follow(self, promise: Promise<T>) -> ResolverStatus {
+        self.apply_resolution(Resolution::Follow { promise: promise.name.0 })
+    }
+}
+
+impl<T, E> fmt::Debug for Resolver<T, E> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(&self.name.0, formatter)
     }
 }
 
-impl<T: Data> Layout for Resolver<T> {
+impl<T: Data, E: 'static> Layout for Resolver<T, E> {
     fn describe_layout(collector: &mut LayoutCollector) -> TypeIndex {
         collector.add_wrapper(|value| Type::Resolver(Some(value)), T::describe_layout)
     }
 }
 
-impl<T: Data> Data for Resolver<T> {
+impl<T: Data, E: 'static> Data for Resolver<T, E> {
     fn describe_type(_: &mut SchemaCollector) -> String {
         "Resolver".into()
     }
 }
 
-impl<T: Data> PlainData for Resolver<T> {}
+impl<T: Data, E: 'static> PlainData for Resolver<T, E> {}
 
 /// Creates an unresolved promise that this component decides.
 pub fn create_promise<T: Data>() -> (Promise<T>, Resolver<T>) {

@@ -12,22 +12,31 @@ use crate::{
     record::encode, runtime::host::request_name,
 };
 
-/// A method's result of type `T`, which may be decided later or by another component.
+/// A method's result of type `T`, which may be decided later or by another component. A tail call or a
+/// resolver can give it only the declared error `E`.
 #[must_use = "return the reply from the method"]
-pub struct Reply<T> {
+pub struct Reply<T, E = Error> {
     /// `None` once the call's resolver has been taken.
     value: Option<Value>,
-    value_type: PhantomData<fn() -> T>,
+    value_type: PhantomData<fn() -> (T, E)>,
 }
 
-impl<T: Data> Reply<T> {
+impl<T: Data, E> Reply<T, E> {
     pub fn from_value(value: T) -> Self {
         Self { value: Some(encode(&value)), value_type: PhantomData }
     }
 
+    /// Like [`defer_result`], for any declared error.
+    pub fn defer() -> (Self, Resolver<T, E>) {
+        let resolver = Resolver::from_name(request_name(Syscall::TakeResolver));
+        (Self { value: None, value_type: PhantomData }, resolver)
+    }
+}
+
+impl<T: Data> Reply<T> {
     /// Makes the running method's result settle as `promise` does.
     pub fn from_promise(promise: Promise<T>) -> Self {
-        let (reply, resolver) = defer_result();
+        let (reply, resolver) = Self::defer();
         resolver.follow(promise);
         reply
     }
@@ -35,8 +44,7 @@ impl<T: Data> Reply<T> {
 
 /// Takes the right to settle the running method's result.
 pub fn defer_result<T: Data>() -> (Reply<T>, Resolver<T>) {
-    let resolver = Resolver::from_name(request_name(Syscall::TakeResolver));
-    (Reply { value: None, value_type: PhantomData }, resolver)
+    Reply::defer()
 }
 
 /// A method's return type. Callers receive `Output`.
@@ -47,6 +55,9 @@ pub fn defer_result<T: Data>() -> (Reply<T>, Resolver<T>) {
 )]
 pub trait MethodResult {
     type Output: Data;
+    /// The error type of the method's calls. [`Error`] is untyped.
+    type DeclaredError;
+    /// The error type that upgrades compare.
     #[doc(hidden)]
     type Error;
 
@@ -57,6 +68,7 @@ pub trait MethodResult {
 #[diagnostic::do_not_recommend]
 impl<T: PlainData> MethodResult for T {
     type Output = T;
+    type DeclaredError = Error;
     type Error = Infallible;
 
     fn into_value(self) -> Result<Value> {
@@ -64,9 +76,10 @@ impl<T: PlainData> MethodResult for T {
     }
 }
 
-impl<T: Data> MethodResult for Reply<T> {
+impl<T: Data, E> MethodResult for Reply<T, E> {
     type Output = T;
-    type Error = Infallible;
+    type DeclaredError = E;
+    type Error = E;
 
     fn into_value(self) -> Result<Value> {
         Ok(self.value.unwrap_or_else(Value::null))
@@ -75,15 +88,30 @@ impl<T: Data> MethodResult for Reply<T> {
 
 impl<T: Data> MethodResult for Promise<T> {
     type Output = T;
-    type Error = Infallible;
+    type DeclaredError = Error;
+    type Error = Error;
 
     fn into_value(self) -> Result<Value> {
         Reply::from_promise(self).into_value()
     }
 }
 
-impl<R: MethodResult, E: Into<Error>> MethodResult for Result<R, E> {
+/// A method that declares the error `E` can pass on a callee's error `Self`.
+#[diagnostic::on_unimplemented(
+    message = "the method declares the error `{E}`, but it passes on `{Self}`",
+    note = "declare `{Self}`, convert the error in a handler, or pass it on unchecked with `erase_error()`"
+)]
+pub trait CoveredBy<E> {}
+
+impl<E: Data> CoveredBy<E> for E {}
+
+impl<E: Data> CoveredBy<Error> for E {}
+
+impl<E> CoveredBy<E> for Error {}
+
+impl<R: MethodResult<DeclaredError: CoveredBy<E>>, E: Into<Error>> MethodResult for Result<R, E> {
     type Output = R::Output;
+    type DeclaredError = E;
     type Error = E;
 
     fn into_value(self) -> Result<Value> {

@@ -4,16 +4,17 @@
 use std::{fs, path::Path, process::Command};
 
 const SDK_DIRECTORY: &str = env!("CARGO_MANIFEST_DIR");
-const FIXTURES: [(&str, &str); 6] = [
+const FIXTURES: [(&str, &str); 7] = [
     ("data.rs", include_str!("compile_errors/data.rs")),
     ("encodings.rs", include_str!("compile_errors/encodings.rs")),
     ("migration_gap.rs", include_str!("compile_errors/migration_gap.rs")),
     ("results.rs", include_str!("compile_errors/results.rs")),
     ("signatures.rs", include_str!("compile_errors/signatures.rs")),
+    ("tail_calls.rs", include_str!("compile_errors/tail_calls.rs")),
     ("types.rs", include_str!("compile_errors/types.rs")),
 ];
-/// In this fixture, an invalid method must cause no diagnostic on any other line.
-const EXACT_FIXTURE: &str = "results.rs";
+/// In these fixtures, an invalid method must cause no diagnostic on any other line.
+const EXACT_FIXTURES: [&str; 2] = ["results.rs", "tail_calls.rs"];
 
 /// Checks the fixtures as a package that depends on the SDK alone. Returns the diagnostics.
 fn check_fixtures() -> String {
@@ -45,7 +46,7 @@ fn errors_point_at_the_authors_line() {
             let location = format!("src/bin/{file_name}:{line_number}:");
             let Some((_, expected)) = line.split_once("// error: ") else {
                 assert!(
-                    file_name != EXACT_FIXTURE || !diagnostics.contains(&location),
+                    !EXACT_FIXTURES.contains(&file_name) || !diagnostics.contains(&location),
                     "unexpected diagnostic at {location}\n{diagnostics}"
                 );
                 continue;

@@ -151,7 +151,10 @@ impl Cluster {
         }
     }
 
-    pub fn start_call<T: Data, const IS_IDEMPOTENT: bool>(&mut self, call: Call<T, IS_IDEMPOTENT>) {
+    pub fn start_call<T: Data, const IS_IDEMPOTENT: bool, E>(
+        &mut self,
+        call: Call<T, IS_IDEMPOTENT, E>,
+    ) {
         let (target, method, arguments) = call.into_parts();
         let command = Command::Call { target, method, arguments, names_promise: false };
         let (id, trace) = (CommandId::Sequence(self.next_sequence), TraceId(rand::random()));
@@ -177,10 +180,10 @@ impl Cluster {
     }
 
     /// Starts `calls_per_round` of `calls` in each round, and returns the results as they arrived.
-    pub fn run_calls<T: Data, const IS_IDEMPOTENT: bool>(
+    pub fn run_calls<T: Data, const IS_IDEMPOTENT: bool, E>(
         &mut self,
         calls_per_round: usize,
-        mut calls: impl ExactSizeIterator<Item = Call<T, IS_IDEMPOTENT>>,
+        mut calls: impl ExactSizeIterator<Item = Call<T, IS_IDEMPOTENT, E>>,
     ) -> Vec<T> {
         let (call_count, mut results) = (calls.len(), Vec::new());
         while results.len() < call_count {
@@ -191,9 +194,9 @@ impl Cluster {
         results
     }
 
-    pub fn run_call<T: Data, const IS_IDEMPOTENT: bool>(
+    pub fn run_call<T: Data, const IS_IDEMPOTENT: bool, E>(
         &mut self,
-        call: Call<T, IS_IDEMPOTENT>,
+        call: Call<T, IS_IDEMPOTENT, E>,
     ) -> T {
         self.run_calls(1, [call].into_iter()).remove(0)
     }

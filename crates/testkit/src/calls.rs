@@ -31,9 +31,9 @@ impl<T> Copy for Pending<T> {}
 impl TestCluster {
     /// Sends `call` and runs until it settles.
     #[track_caller]
-    pub fn call<T: Data, const IS_IDEMPOTENT: bool>(
+    pub fn call<T: Data, const IS_IDEMPOTENT: bool, E>(
         &mut self,
-        call: Call<T, IS_IDEMPOTENT>,
+        call: Call<T, IS_IDEMPOTENT, E>,
     ) -> Outcome<T> {
         let pending = self.start_call(call);
         self.wait_for_outcome(pending)
@@ -41,9 +41,9 @@ impl TestCluster {
 
     /// Sends `call` without running any component.
     #[track_caller]
-    pub fn start_call<T: Data, const IS_IDEMPOTENT: bool>(
+    pub fn start_call<T: Data, const IS_IDEMPOTENT: bool, E>(
         &mut self,
-        call: Call<T, IS_IDEMPOTENT>,
+        call: Call<T, IS_IDEMPOTENT, E>,
     ) -> Pending<T> {
         let (target, method, arguments) = call.into_parts();
         self.start_command(Command::Call { target, method, arguments, names_promise: false })
@@ -51,7 +51,7 @@ impl TestCluster {
 
     /// Sends a one-way message without running any component.
     #[track_caller]
-    pub fn send<T: Data, const IS_IDEMPOTENT: bool>(&mut self, call: Call<T, IS_IDEMPOTENT>) {
+    pub fn send<T: Data, const IS_IDEMPOTENT: bool, E>(&mut self, call: Call<T, IS_IDEMPOTENT, E>) {
         let (target, method, arguments) = call.into_parts();
         let command = self.submit_command(Command::Send { target, method, arguments });
         self.discard_result(command);

@@ -135,7 +135,7 @@ impl Hub {
     ) -> Result<Reply<()>, HubError> {
         let escrow = self.find_member_in_role(account, Role::Escrow)?.root.cast();
         let registry: RegistryRef = self.find_member_in_role(registry, Role::Registry)?.root.cast();
-        Ok(registry.register_account(account, escrow).tail_call())
+        Ok(registry.register_account(account, escrow).erase_error().tail_call())
     }
 
     /// Lets `contracts` settle trades of `account`.

@@ -29,6 +29,13 @@ pub enum Action {
     /// Calls again at once after every rejection.
     CallUntilFulfilled(ProbeRef, Vec<Action>),
     TailCall(ProbeRef, Vec<Action>),
+    /// Makes the running call's result follow that of a new call.
+    FollowCall(ProbeRef, Vec<Action>),
+    FollowCallWithRetry(ProbeRef, Vec<Action>),
+    /// Returns the call's promise as a value.
+    ReturnCall(ProbeRef, Vec<Action>),
+    /// Makes the callee decide the stored resolver's promise.
+    ForwardResolver(StorageKey, ProbeRef, Vec<Action>),
     CallPromise(Label, Promise<AnyValue>, Vec<Action>),
     /// Sends the actions to the probe that the promise yields, once notified.
     SendWhenResolved(Promise<AnyValue>, Vec<Action>),
@@ -187,6 +194,18 @@ impl Probe {
             }
             Action::CallUntilFulfilled(target, actions) => call_until_fulfilled(target, actions),
             Action::TailCall(target, actions) => *reply = target.run(actions).tail_call(),
+            Action::FollowCall(target, actions) => {
+                *reply = Reply::from_promise(target.run(actions).call());
+            }
+            Action::FollowCallWithRetry(target, actions) => {
+                *reply = Reply::from_promise(target.run(actions).retry_on_upgrade());
+            }
+            Action::ReturnCall(target, actions) => {
+                *reply = create_reply(target.run(actions).call())
+            }
+            Action::ForwardResolver(key, target, actions) => {
+                target.run(actions).forward(self.take_resolver(key)?);
+            }
             Action::CallPromise(label, promise, actions) => {
                 promise.cast::<ProbeRef>().pipeline().run(actions).watch(record(label));
             }

@@ -2,6 +2,7 @@
 
 pub mod dead_letters;
 pub mod executions;
+pub mod forwarded_rejections;
 mod inbox;
 pub mod kernel_errors;
 mod letter_reports;

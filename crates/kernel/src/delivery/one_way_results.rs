@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::{Outcome, Reason};
 use vatwork_types::TraceId;
 
-use super::routing::create_plain_value;
+use super::{forwarded_rejections::find_root_cause, routing::create_plain_value};
 use crate::{
     Kernel,
     identity::{HolderId, Identity, Message, PromiseId, Sender},
@@ -64,7 +64,7 @@ impl Kernel {
         // The sender may be a session that has ended, so `component` is charged for the letter.
         let owner = self.get_sender(component);
         let message = Message::new(owner, COMMITTED_TARGET, method, arguments, trace);
-        let reason = rejection.causes.last().unwrap_or(&rejection.reason);
+        let reason = find_root_cause(rejection);
         self.record_dead_letter(component, Event::Message(Box::new(message)), reason);
     }
 }

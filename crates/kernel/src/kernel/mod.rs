@@ -31,7 +31,7 @@ use crate::{
     lifecycle::{Lifecycle, sweeper::Sweeper},
     names::NameAllocator,
     ordering::Ordering,
-    promises::{forwarding::Forwarding, settlements::Settlements, upgrade_markers::UpgradeMarkers},
+    promises::{forwarding::Forwarding, settlements::Settlements},
     quota::disk_limits::DiskLimits,
     scheduler::{GarbageQueue, Scheduler},
     session::Sessions,
@@ -39,7 +39,7 @@ use crate::{
         CacheAccount, Store,
         schema::{
             ChargeKey, ComparedPeersKey, ConfirmedEpochKey, EpochFenceKey, FailedWatcherKey,
-            HeaderKey, OrderingSwitchKey, SCHEMA_VERSION, TimerRetryKey,
+            HeaderKey, OrderingSwitchKey, SCHEMA_VERSION,
         },
     },
     time::{alarms::Alarms, service_clock::ServiceClock},
@@ -77,7 +77,6 @@ pub struct Kernel {
     pub(crate) settlements: Settlements,
     pub(crate) sweeper: Sweeper,
     pub(crate) trees: Trees,
-    pub(crate) upgrade_markers: UpgradeMarkers,
     pub(crate) garbage: GarbageQueue,
     pub(crate) statistics: ShardStatistics,
     /// When the row of `unreported_letters` is removed.
@@ -156,7 +155,6 @@ impl Kernel {
             settlements: Settlements::default(),
             sweeper: Sweeper::default(),
             trees: Trees::default(),
-            upgrade_markers: UpgradeMarkers::default(),
             statistics: ShardStatistics::default(),
             letter_report_end: None,
             activity: ActivityMeter::new(now.monotonic),
@@ -179,7 +177,6 @@ impl Kernel {
         self.store.load_table::<ChargeKey>();
         self.store.load_table::<OrderingSwitchKey>();
         self.store.load_table::<FailedWatcherKey>();
-        self.store.load_table::<TimerRetryKey>();
         self.load_lanes();
         self.load_channels();
         self.load_delayed_results();

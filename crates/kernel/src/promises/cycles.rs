@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Kernel,
     channels::frame::Item,
-    delivery::routing::create_failure,
+    delivery::forwarded_rejections::create_cycle_rejection,
     identity::PromiseId,
     ordering::locations::{Location, LocationReport},
     storage::{rows::Garbage, schema::PromiseKey},
@@ -106,7 +106,7 @@ impl Kernel {
             Some(state) if state.probe.origin == probe.origin => {
                 // A retried call ends through its attempt, which adds the earlier interruption.
                 let attempt = self.find_current_attempt(promise);
-                let rejection = create_failure("promises wait for each other in a cycle");
+                let rejection = create_cycle_rejection();
                 self.settle_promise(attempt.unwrap_or(promise), Err(rejection));
             }
             Some(state) => {

@@ -9,7 +9,6 @@ pub mod forwarding;
 pub mod origins;
 mod retried_calls;
 pub mod settlements;
-pub mod upgrade_markers;
 pub mod value_cycles;
 pub mod watchers;
 
@@ -19,7 +18,10 @@ use vatwork_types::{ComponentId, ShardId};
 use crate::{
     Kernel,
     channels::frame::Item,
-    delivery::routing::{create_failure, wrap_rejection},
+    delivery::{
+        forwarded_rejections::wrap_stale_upgrade,
+        routing::{create_failure, wrap_rejection},
+    },
     identity::{
         HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain,
         iter_outcome_slots,
@@ -103,13 +105,8 @@ impl Kernel {
     }
 
     /// Uses up `resolver`. Takes over the counts of `outcome`.
-    pub(crate) fn resolve_promise(&mut self, resolver: Resolver, mut outcome: Outcome<Identity>) {
-        if resolver.into_transient().role == ResolverRole::ForwardedCall
-            && matches!(outcome, Err(Rejection { reason: Reason::Terminated { .. }, .. }))
-        {
-            let text = "a component that the result depended on terminated";
-            outcome = outcome.map_err(|rejection| wrap_rejection(text, rejection));
-        }
+    pub(crate) fn resolve_promise(&mut self, resolver: Resolver, outcome: Outcome<Identity>) {
+        let outcome = outcome.map_err(|rejection| self.qualify_rejection(resolver, rejection));
         let promise = resolver.promise;
         match promise.shard == self.shard {
             true => self.settle_promise(promise, outcome),
@@ -119,7 +116,6 @@ impl Kernel {
 
     /// Stores `outcome` in this shard's record or proxy, or releases it if `promise` has no holder.
     pub(crate) fn settle_promise(&mut self, promise: PromiseId, outcome: Outcome<Identity>) {
-        let outcome = self.review_upgrade_marker(promise, outcome);
         let decider = self.get_current_decider();
         let row = self.store.get_mut(PromiseKey(promise)).filter(|row| row.outcome.is_none());
         let Some(row) = row else {
@@ -222,6 +218,9 @@ impl Kernel {
     }
 
     pub(crate) fn handle_subscribe(&mut self, source: ShardId, promise: PromiseId) {
+        if let Some(rejection) = self.find_stale_upgrade(promise) {
+            return self.send_item(source, Item::Settle(promise, Err(rejection)));
+        }
         self.add_subscriber(promise, Subscriber::Shard(source));
     }
 
@@ -267,7 +266,7 @@ impl Kernel {
     ) {
         self.remove_charge(get_follower_charge(resolver));
         self.relay_origin(promise, resolver.promise, component);
-        let outcome = self.exchange_for_outcome(promise);
+        let outcome = self.exchange_for_outcome(promise).map_err(wrap_stale_upgrade);
         let resolver = Resolver { role: ResolverRole::ForwardedCall, ..resolver };
         // The exit of `component` waits for what it has relayed.
         let relay = self.get_sender(component.unwrap_or(HolderId::KERNEL));

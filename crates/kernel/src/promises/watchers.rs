@@ -12,7 +12,7 @@ use crate::{
     identity::{HolderId, Identity, PromiseId, RetryChain, iter_outcome_slots},
     storage::{
         rows::{Alarm, Event, Lane, Promise, SchemaIndex, Subscriber, Subscription, Watcher},
-        schema::{DelayedResultKey, FailedWatcherKey, TimerRetryKey, WatcherKey},
+        schema::{DelayedResultKey, FailedWatcherKey, WatcherKey},
     },
 };
 
@@ -58,14 +58,11 @@ struct OutcomeSummary {
 
 /// The chain that a call made in response to the outcome of `promise` continues.
 ///
-/// The rejection of a [new upgrade](super::upgrade_markers) restarts the chain, because one retry for
-/// each upgrade is correct behaviour.
+/// An upgrade's rejection restarts the chain, because one retry for each upgrade is correct behaviour.
 pub fn extend_retry_chain(promise: &Promise) -> RetryChain {
     let previous = promise.retry;
     match promise.outcome {
-        Some(Err(Rejection { reason: Reason::Upgraded { incarnation, .. }, .. }))
-            if incarnation > previous.incarnation =>
-        {
+        Some(Err(Rejection { reason: Reason::Upgraded { incarnation, .. }, .. })) => {
             RetryChain { length: 1, incarnation }
         }
         Some(Err(_)) => RetryChain { length: previous.length.saturating_add(1), ..previous },
@@ -109,7 +106,6 @@ impl Kernel {
         let Some(watcher) = self.store.remove(WatcherKey(component, name)) else { return };
         self.end_watches(component, name, &watcher.subscriptions);
         self.store.remove(FailedWatcherKey(component, name));
-        self.store.remove(TimerRetryKey(component, name));
         if self.store.get_live_incarnation(component).is_some() {
             self.recount_record(
                 component,

@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{
     channels::{flows::Destination, frame::Item},
-    identity::{HolderId, Identity, Message, ObjectId, PromiseId, RetryChain, Sender},
+    identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender},
     references::bodies::{BodyId, StoredBody},
 };
 
@@ -185,8 +185,6 @@ define_tables! {
     16 Lazy watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;
     /// The watchers whose handler has failed, and whose notification is queued instead of being a dead letter.
     109 Resident failed_watchers: FailedWatcherKey(component: HolderId, name: LocalName) => ();
-    /// For each timer that the handler of an upgrade's rejection has set, the chain that its calls continue.
-    170 Resident timer_retries: TimerRetryKey(component: HolderId, name: LocalName) => RetryChain;
     /// The deadlines of components, in service time: timers, and the ends of back-offs.
     103 Lazy timers: TimerKey(component: HolderId, time_us: u64, name: LocalName) => Alarm;
     /// The deadlines of sessions. `is_session` is false only before format version 3.

@@ -11,12 +11,11 @@ use crate::{
     delivery::SETTLEMENT_BUDGET_NS,
     identity::{HolderId, iter_outcome_slots},
     names::is_root,
-    promises::watchers::Trigger,
     storage::{
         rows::{
             Collection, Entry, Garbage, HeldResolver, Object, RecordRole, Referent, Subscriber,
         },
-        schema::{ElementKey, EntryKey, LogKey, TimerRetryKey, WatcherKey},
+        schema::{ElementKey, EntryKey, LogKey, WatcherKey},
     },
 };
 
@@ -29,8 +28,7 @@ impl Kernel {
     /// The counts of the delivered event must outlast this call.
     pub(crate) fn commit_transaction(&mut self, mut transaction: Transaction) {
         transaction.mark_private_calls();
-        let Transaction { component, trace, retry, has_upgrade_rejection, mut changes, .. } =
-            transaction;
+        let Transaction { component, trace, retry, mut changes, .. } = transaction;
         let component = HolderId::from_hosted(component);
         for (promise, callee) in &changes.promises {
             self.create_promise(*promise, component, *callee, retry);
@@ -59,11 +57,6 @@ impl Kernel {
                 self.run_settlements(settlement_limit.saturating_sub(self.store.get_cost_ns()));
             }
             has_watch |= matches!(effect, Effect::Watch { .. });
-            if has_upgrade_rejection
-                && let Effect::Watch { name, trigger: Trigger::Delay { .. }, .. } = effect
-            {
-                self.store.insert(TimerRetryKey(component, name), retry);
-            }
             self.apply_effect(component, trace, effect);
         }
         bodies.into_iter().for_each(|body| self.adjust_body(body, -1));
@@ -204,6 +197,9 @@ impl Kernel {
             }
             Effect::Follow(resolver, promise) => {
                 self.record_decider(component, resolver);
+                if self.reject_late_follower(resolver, promise) {
+                    return;
+                }
                 self.record_follower(component, resolver.promise, promise);
                 self.add_subscriber(promise, Subscriber::ComponentFollower(resolver, component));
             }

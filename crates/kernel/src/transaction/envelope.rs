@@ -16,7 +16,7 @@ use crate::{
     storage::{
         encode, encode_into,
         rows::{Lane, Object, Referent, SchemaIndex},
-        schema::{EntryKey, TimerRetryKey, WatcherKey},
+        schema::{EntryKey, WatcherKey},
     },
 };
 
@@ -114,8 +114,6 @@ impl Scope<'_> {
         self.transaction.trace = watcher.trace;
         if watcher.subscriptions.is_empty() {
             self.transaction.changes.ended_timers.insert(name);
-            let retry = self.store.get(TimerRetryKey(self.holder, name));
-            self.transaction.retry = retry.copied().unwrap_or_default();
         }
         let (mut outcomes, mut total_bytes) = (Vec::new(), 0);
         for subscription in watcher.subscriptions {
@@ -126,8 +124,6 @@ impl Scope<'_> {
                 let text = format!("{INVALID_RESULT_PREFIX}decoding the value exceeded a limit");
                 outcome = Err(create_failure(&text));
             }
-            self.transaction.has_upgrade_rejection |=
-                matches!(outcome, Err(Rejection { reason: Reason::Upgraded { .. }, .. }));
             total_bytes += get_outcome_bytes(&outcome);
             check_limit("joined_outcome_bytes", total_bytes, max_bytes)
                 .map_err(|message| Reason::Trapped { message })?;
@@ -183,6 +179,7 @@ impl Scope<'_> {
             return Err("the first start did not write the root object".to_owned());
         }
         self.check_final_messages()?;
+        self.transaction.mark_delegated_resolvers();
         if let Purpose::Migration(target) = purpose {
             self.stage_migrated_record(target, value)?;
         } else if let Reply::Pending(resolver) = self.transaction.reply {
@@ -228,9 +225,7 @@ impl Scope<'_> {
                 object.owner == self.transaction.component
                     && changes.objects.get(&object.name).is_some_and(|staged| staged.is_new)
             }
-            Identity::Promise(promise) => {
-                changes.promises.binary_search_by_key(promise, |(created, _)| *created).is_ok()
-            }
+            Identity::Promise(promise) => changes.is_new(*promise),
             _ => false,
         };
         if rejection.iter_slots().any(is_rolled_back) {

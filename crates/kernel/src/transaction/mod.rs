@@ -6,6 +6,7 @@
 //! component itself changes its records, and its table entries are not freed meanwhile.
 
 mod commit;
+mod delegation;
 mod envelope;
 mod messaging;
 mod privacy;
@@ -187,8 +188,6 @@ pub struct Transaction {
     trace: TraceId,
     /// Inherited by every message that this delivery sends.
     retry: RetryChain,
-    /// The delivery handles an upgrade's rejection, so its timers inherit `retry` too.
-    has_upgrade_rejection: bool,
     reply: Reply,
     /// The promise of the resolver that a delivery without a caller has taken, and not used for a tail call.
     pub one_way_result: Option<PromiseId>,
@@ -220,7 +219,6 @@ impl Transaction {
             unix_us,
             trace: TraceId::default(),
             retry: RetryChain::default(),
-            has_upgrade_rejection: false,
             reply: Reply::NotExpected,
             one_way_result: None,
             is_own_message: false,

@@ -569,7 +569,7 @@ fn retries_of_a_relayed_upgrade_rejection_end() {
     storm.client.run_until_idle();
     storm.upgrade_hub();
     storm.client.run_for(Duration::from_secs(30));
-    assert_eq!(storm.client.get_statistics(HUB_SHARD).retry_count, 16);
+    assert_eq!(storm.client.get_statistics(HUB_SHARD).retry_count, 1);
     storm.client.audit_state();
 }
 
@@ -598,8 +598,8 @@ fn retries_of_a_relayed_upgrade_rejection_end_if_each_waits_for_a_timer() {
     let message_count = storm.client.get_statistics(HUB_SHARD).message_count;
     storm.upgrade_hub();
     storm.client.run_for(Duration::from_secs(30));
-    assert_eq!(storm.client.get_statistics(HUB_SHARD).message_count - message_count, 16);
-    assert_eq!(storm.client.audit_state().table_row_counts.get("timer_retries"), None);
+    assert_eq!(storm.client.get_statistics(HUB_SHARD).message_count - message_count, 1);
+    storm.client.audit_state();
 }
 
 #[test]

@@ -634,6 +634,7 @@ fn error_type_is_checked_like_the_result() {
     define_module!(describe_untyped { pub fn submit(&self) -> Result<()> { Ok(()) } });
     define_module!(describe_opaque { pub fn submit(&self) -> Result<(), Opaque> { Ok(()) } });
     define_module!(describe_string { pub fn submit(&self) -> Result<(), String> { Ok(()) } });
+    define_module!(describe_reply { pub fn submit(&self) -> Reply<(), String> { unreachable!() } });
     define_module!(describe_old { pub fn submit(&self) -> Result<(), (Plain, Old)> { Ok(()) } });
     define_module!(describe_field { pub fn submit(&self) -> Result<(), (WithHold, Old)> { Ok(()) } });
     define_module!(describe_variant { pub fn submit(&self) -> Result<(), (Plain, New)> { Ok(()) } });
@@ -641,6 +642,7 @@ fn error_type_is_checked_like_the_result() {
         (describe_untyped(), "the error changes type"),
         (describe_opaque(), "the error changes type"),
         (describe_string(), "the error changes type"),
+        (describe_reply(), "the error changes type"),
         (describe_variant(), r#"the error's field "[1]::Halted" is added"#),
     ] {
         let mut component = Component::new(describe_old());

@@ -6,6 +6,7 @@
 //! violation panics. Message order, versions and forgeries are left to `vatwork-checker`.
 
 mod completion;
+mod delegation;
 mod deliveries;
 mod history;
 mod messages;

@@ -50,6 +50,7 @@ impl Model {
             return self.coverage.add_count("outcome: cycle of promises", 1);
         }
         let source = source.expect("a cycle of followers has no other outcome");
+        let outcome = &self.check_delegated_outcome(promise, source, outcome);
         match (self.promises[source].state.clone(), outcome) {
             (PromiseState::Resolved { outcome: expected, .. }, _) => {
                 if let Some(object) = expected.as_ref().ok().and_then(Value::as_slot) {

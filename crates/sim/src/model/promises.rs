@@ -18,6 +18,8 @@ pub(super) struct Promise {
     pub is_call_result: bool,
     /// The callee handed the resolver on, so a later termination is not the callee's.
     pub is_forwarded: bool,
+    /// A delivery with an effect has passed the resolver on.
+    pub has_prior_effects: bool,
     /// The kind of the rejection that the kernel has been seen to give it.
     pub kernel_rejection: Option<&'static str>,
     /// The last holder of its resolver, if the resolver was durable there.
@@ -65,6 +67,7 @@ impl Model {
             state: PromiseState::Monitor(creator),
             is_call_result,
             is_forwarded: false,
+            has_prior_effects: false,
             kernel_rejection: None,
             durable_holder: None,
         });

@@ -21,7 +21,11 @@ impl Model {
         result: Value,
     ) {
         let (mut taken_resolver, is_one_way) = (None, reply.is_none());
+        let has_effect = super::delegation::has_effect(&syscalls);
         for (mut syscall, result) in syscalls {
+            if has_effect {
+                self.record_prior_effects(component, &syscall);
+            }
             // The tail call of a delivery without a caller is a one-way message.
             if let Syscall::Send { reply: mode, .. } = &mut syscall
                 && let ReplyMode::Forward { resolver } = *mode
@@ -141,7 +145,10 @@ impl Model {
             (ReplyMode::Forward { resolver }, result) => {
                 let promise = self.check_staleness(sender, resolver, &result)?;
                 let callee = self.get_identity(sender, target).get_component();
-                self.promises[promise].is_forwarded |= callee != Some(sender);
+                let row = &mut self.promises[promise];
+                // An explicit promise becomes the result of this call.
+                row.is_forwarded &= std::mem::replace(&mut row.is_call_result, true);
+                row.is_forwarded |= callee != Some(sender);
                 Some(promise)
             }
             (mode, result) => panic!("Send with reply={mode:?} returned result={result:?}"),

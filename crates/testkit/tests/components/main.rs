@@ -7,6 +7,7 @@ mod testkit;
 /// Faults that similar runtimes have had.
 mod scenarios {
     mod cleanup;
+    mod forwarded_rejections;
     mod names;
     mod promises;
     mod relayed_upgrades;

@@ -57,9 +57,12 @@ pub fn create_exchange_with(
     let hub: HubRef = cluster.spawn("settlement_hub_v1", &arguments);
     let creations = [
         hub.create_registry(cluster.upload_module("settlement_registry_v1")),
-        hub.create_contract(cluster.upload_module("settlement_contract_v1"), REGISTRY),
-        hub.create_account(cluster.upload_module("settlement_escrow_v1"), REGISTRY, DEPOSIT),
-        hub.create_account(cluster.upload_module("settlement_escrow_v1"), REGISTRY, DEPOSIT),
+        hub.create_contract(cluster.upload_module("settlement_contract_v1"), REGISTRY)
+            .erase_error(),
+        hub.create_account(cluster.upload_module("settlement_escrow_v1"), REGISTRY, DEPOSIT)
+            .erase_error(),
+        hub.create_account(cluster.upload_module("settlement_escrow_v1"), REGISTRY, DEPOSIT)
+            .erase_error(),
     ];
     let [registry, contract, buyer, seller] =
         creations.map(|call| cluster.call(call).unwrap().root);

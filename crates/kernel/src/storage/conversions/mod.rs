@@ -52,4 +52,6 @@ const CONVERSIONS: &[Conversion] = &[
     Conversion::from_rows(FormatVersion::V4, ordering::DROPPED_TABLES[2], ordering::delete_row),
     Conversion::from_rows(FormatVersion::V4, ordering::DROPPED_TABLES[3], ordering::delete_row),
     Conversion::from_rows(FormatVersion::V4, ordering::DROPPED_TABLES[4], ordering::delete_row),
+    // The retry chains of timers.
+    Conversion::from_rows(FormatVersion::V4, 170, ordering::delete_row),
 ];

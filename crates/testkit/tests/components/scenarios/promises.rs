@@ -52,8 +52,9 @@ fn retry_on_upgrade_stops_when_the_target_repeats_a_stored_rejection() {
 
     cluster
         .run_actions(caller, [CallWithRetry(0, target, vec![Record(1), ReturnPromise(promise)])]);
-    assert_eq!(get_upgraded_incarnation(cluster.take_outcome(caller)), 1);
-    assert_eq!(cluster.take_labels(target), [1, 1]);
+    let marker = cluster.take_outcome(caller).unwrap_err().find_upgrade_marker().unwrap();
+    assert_eq!(marker.incarnation, 1);
+    assert_eq!(cluster.take_labels(target), [1]);
 
     let old_message_count = cluster.get_statistics(2).message_count;
     cluster.run_actions(caller, [CallWithRetry(0, target, vec![Raise(rejection.clone())])]);
