@@ -17,6 +17,7 @@ paths:
       - $ref: "#/components/parameters/Name"
       - $ref: "#/components/parameters/Method"
       - $ref: "#/components/parameters/IdempotencyKey"
+      - $ref: "#/components/parameters/FirstAttempt"
     post:
       operationId: callComponent
       summary: Call a method of a component's root object
@@ -30,6 +31,7 @@ paths:
       - $ref: "#/components/parameters/Name"
       - $ref: "#/components/parameters/Method"
       - $ref: "#/components/parameters/IdempotencyKey"
+      - $ref: "#/components/parameters/FirstAttempt"
     post:
       operationId: sendToComponent
       summary: Send a one-way message; the result is null once it is saved
@@ -121,6 +123,7 @@ paths:
       - $ref: "#/components/parameters/Session"
       - $ref: "#/components/parameters/Reference"
       - $ref: "#/components/parameters/IdempotencyKey"
+      - $ref: "#/components/parameters/FirstAttempt"
     delete:
       operationId: releaseReference
       summary: Release a reference
@@ -131,6 +134,7 @@ paths:
       - $ref: "#/components/parameters/Reference"
       - $ref: "#/components/parameters/Method"
       - $ref: "#/components/parameters/IdempotencyKey"
+      - $ref: "#/components/parameters/FirstAttempt"
     post:
       operationId: callReference
       summary: Call a method of an object or a promise
@@ -179,8 +183,16 @@ components:
       in: header
       description: >-
         Repeating a request with the same key, through any node, returns the first outcome. The key
-        is kept for 24 hours after the outcome, or within a session for its idle timeout.
+        is kept for 24 hours after the outcome, or within a session for its idle timeout. A repeat
+        through another session does not run, and gets a conflict.
       schema: { type: string, minLength: 1, maxLength: 128 }
+    FirstAttempt:
+      name: Vatwork-First-Attempt
+      in: header
+      description: >-
+        The Unix time, in milliseconds, of the first request with this Idempotency-Key. A repeat
+        whose key may have expired since then gets no_stored_result instead of running again.
+      schema: { type: integer, minimum: 1000000000000, maximum: 9999999999999 }
   requestBodies:
     Arguments:
       description: The arguments by parameter name. At most 2 MiB. An empty body stands for {}.

@@ -59,6 +59,7 @@ open bugs.
 - [Isolation in the simulator](design/isolation-simulation.md)
 - [Reference counts, and how the kernel is checked](design/kernel-reference-counts.md)
 - [Kernel state: one write-back cache, and commits only on demand](design/kernel-storage.md)
+- [Idempotency keys at their target](design/keys-at-their-target.md)
 - [Large arguments](design/large-payloads.md)
 - [Inputs that cost far more than their size](design/limits.md)
 - [Liveness and routing](design/liveness-and-routing.md)

@@ -1,10 +1,4 @@
-# test: pass
-# test: fail --serialize
-# known issue: Lost data and wrong answers
-# trigger: A Rust program serializes the deprecated `get_next_sequence()` after a takeover, and compares it with stored
-#   numbers elsewhere
-# effect: It takes an unsaved call for a saved one, and does not repeat it.
-# avoid: Ask `fetch_result` whether a call was saved.
+# test: pass --serialize
 """A program written for release 0.2 must not take an unsaved payment for a saved one after a rebuild.
 
 Release 0.2 documented that after `resume_session` exactly the commands below `get_next_sequence()` were admitted.

@@ -1,14 +1,10 @@
 # test: pass
-# test: fail requires=release-0.2 --release-0.2
-# known issue: Lost data and wrong answers
-# trigger: A client of release 0.2 takes over a session whose previous process had unsaved calls
-# effect: It reuses their sequence numbers, so a stored number fetches another call's result.
-# avoid: Upgrade every client that opens the session, or use idempotency keys.
+# test: pass requires=release-0.2 --release-0.2
 """A Rust application's stored sequence number must not yield the result of a Python process that opened its session.
 
 The application stores the number of a payment, and crashes while the node is down. A Python script then opens
 the session by its key and makes one call. The control's script is a Rust process.
-With `--release-0.2` the script uses the Python client of that release.
+With `--release-0.2` the script uses the Python client of that release, whose takeover must be refused.
 """
 
 import sys
@@ -16,11 +12,12 @@ import sys
 from support import IS_CONTROL, run_scenario, start_application, start_cluster
 
 USES_RELEASE_0_2 = "--release-0.2" in sys.argv
-# Leaving a `with session` block of release 0.2 would end the session.
-SCRIPT = f"""
-session = client.open_session(key="desk")
-with {"client" if USES_RELEASE_0_2 else "session"}:
-    session.import_name("ledger").call("record", tag="pay-bob")
+SCRIPT = """
+try:
+    with client.open_session(key="desk") as session:
+        session.import_name("ledger").call("record", tag="pay-bob")
+except vatwork.errors.RefusedError as error:
+    print(error)
 """
 
 
@@ -40,7 +37,9 @@ async def scenario():
                 ledger = await application.get_result("import", name="ledger")
                 await application.get_result("call", target=ledger, method="record", arguments={"tag": "pay-bob"})
         else:
-            await cluster.run_python_program(SCRIPT, uses_release_0_2=USES_RELEASE_0_2)
+            output = await cluster.run_python_program(SCRIPT, uses_release_0_2=USES_RELEASE_0_2)
+            if ("upgrade the client library" in output) != USES_RELEASE_0_2:
+                return [f"the script printed {output=}"]
         async with start_application(cluster) as application:
             await application.get_result("resume", id=session["id"])
             [outcome] = await application.get_result("fetch", sequences=[sequence])

@@ -1,10 +1,5 @@
 # test: pass requires=release-0.2
-# test: fail requires=release-0.2 --child
-# known issue: Lost data and wrong answers
-# trigger: A keyed call uses a name that release 0.2 issued for a promise or a non-root object, and is repeated after
-#   that name was released and received again
-# effect: The repeat gets `conflict` instead of the outcome, although the call ran. It does not run again.
-# avoid: Hold the reference until the call's last repeat, or fetch the key's result.
+# test: pass requires=release-0.2 --child
 """A keyed call must get its stored outcome after `close()`, also in a session that release 0.2 opened.
 
 The application imports `bank` under release 0.2. After the binary upgrade it makes a keyed call, closes
@@ -14,7 +9,6 @@ With `--child` it calls an object that `bank` returns, instead of the root.
 
 import asyncio
 import os
-import signal
 import sys
 from pathlib import Path
 
@@ -41,10 +35,7 @@ async def scenario():
         await cluster.deploy_probe("bank", 1)
         config = cluster.create_client_config()
         await asyncio.to_thread(pay_invoice, config, "invoice-16", False)
-        await cluster.stop_node(1, signal.SIGTERM)
-        cluster.binary = BINARY
-        cluster.start_node(1)
-        assert await cluster.wait_until_healthy(30)
+        await cluster.restart_with_current_binary()
         await asyncio.to_thread(pay_invoice, config, "invoice-17", True)
         try:
             assert await asyncio.to_thread(pay_invoice, config, "invoice-17", True) == 1

@@ -1,15 +1,12 @@
-# test: fail requires=release-0.2
-# known issue: Lost data and wrong answers
-# trigger: A reference name that release 0.2 issued is used in another session that 0.2 opened
-# effect: It can designate that session's own object.
-# avoid: Use a name only in its session, or open new sessions after the upgrade.
+# test: pass requires=release-0.2
 """A name from one session must not designate another object in a second session, if release 0.2 opened both.
 
+Each such name must be refused, and the refusal in its own session must give a name that reaches its object.
 The control starts from the current binary.
 """
 
 import os
-import signal
+import re
 from pathlib import Path
 
 from harness import BINARY, IS_CONTROL, run_scenario, start_cluster
@@ -25,14 +22,19 @@ async def scenario():
                 "call", "bank", "create_child", f'{{"label": "{owner}"}}', "--session", owner
             )
             names[owner] = result.parse_json()["$ref"]
-        await cluster.stop_node(1, signal.SIGTERM)
-        cluster.binary = BINARY
-        cluster.start_node(1)
-        assert await cluster.wait_until_healthy(30)
+        await cluster.restart_with_current_binary()
         result = await cluster.run_command("call", names["alice"], "get_label", "--session", "bob")
-        if result.exit_code == 0 and result.parse_json() != "alice":
+        if result.exit_code == 0:
             return [f"the name of alice's object reached the object of {result.stdout.strip()}; names={names}"]
-        return []
+        for owner, name in names.items():
+            if not IS_CONTROL:
+                refusal = (await cluster.run_command("call", name, "get_label", "--session", owner)).stderr
+                [name] = re.findall(r"use name=(\S+) instead", refusal)
+            label = (await cluster.run_command("call", name, "get_label", "--session", owner)).parse_json()
+            if label != owner:
+                return [f"the name of {owner}'s object reached that of {label}"]
+        recount = await cluster.run_command("recount")
+        return [f"recount printed {recount.stdout}"] if recount.exit_code else []
 
 
 run_scenario(scenario)

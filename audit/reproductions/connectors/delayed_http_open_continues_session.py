@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Other defects
-# trigger: An open without a process ID, as over HTTP, is delayed until after `session close`
-# effect: The session is [open again](journal/bugs/delayed-session-open.md), under a new ID.
-# avoid: Check `session list`, and close it again.
+# test: pass
 """An HTTP open that waits in a paused node must not undo a later `session close`.
 
 The caller repeats the open through the leader, and an operator closes that session before the node resumes. The

@@ -2,20 +2,14 @@
 # test: race --late
 # test: race --original
 # test: race --pause
-# test: fail --proxy
-# known issue: Lost data and wrong answers
-# trigger: A proxy or the network holds a keyed HTTP repeat until its key has expired; or a sessionless one is delayed
-#   until its session has
-# effect: The call [runs again](journal/bugs/repeat-after-key-expiry.md). In the first case the node cannot tell: an
-#   HTTP request has no time of its own.
-# avoid: Stop repeating well before the retention ends.
+# test: race --proxy
 """A repeat that is sent while its key is stored must not run the call again, however long a fault delays it.
 
 The repeat is sent immediately after the first response, to a node that is cut off for `FAULT_DURATION_S`. The session
 stays in use through the leader. `--pause` uses SIGSTOP instead of a partition. With `--late` the repeat is sent 1 s
 before the key expires, and the fault lasts 1.5 s. With `--original` the fault delays the first request, and the repeat
-goes to the leader. With `--proxy` no node has a fault, and the repeat is held on its way, as by a proxy. The control has
-a retention that outlasts the fault.
+goes to the leader. With `--proxy` no node has a fault, and the repeat is held on its way, as by a proxy; only then does it
+state the time of the first attempt. The control has a retention that outlasts the fault.
 """
 
 import asyncio
@@ -38,9 +32,12 @@ async def scenario():
         root = f"{session}/references/{await cluster.import_root(session, 'ledger')}"
 
         async def send_payment(node: int):
+            headers = {}
             if node == gateway and "--proxy" in sys.argv:
+                headers["Vatwork-First-Attempt"] = str(first_attempt_ms)
                 await asyncio.sleep(FAULT_DURATION_S)
-            return await cluster.send_request(f"{root}/call/record", {"tag": "payment"}, key="invoice-17", node=node)
+            path, arguments = f"{root}/call/record", {"tag": "payment"}
+            return await cluster.send_request(path, arguments, key="invoice-17", node=node, headers=headers)
 
         async def keep_session_alive(duration_s: float) -> None:
             end_s = time.monotonic() + duration_s
@@ -50,7 +47,7 @@ async def scenario():
 
         # Opens the connection that the delayed request uses.
         await cluster.get_result("components/ledger/generation", method="GET", node=gateway)
-        start_s = time.monotonic()
+        start_s, first_attempt_ms = time.monotonic(), time.time_ns() // 1_000_000
         if "--original" not in sys.argv:
             print("response of the leader:", await send_payment(leader))
         await keep_session_alive(REPEAT_DELAY_S)

@@ -1,14 +1,10 @@
 # test: pass --rotate-twice
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: An HTTP session without a key of its own is closed with `DELETE`
-# effect: Its idempotency keys are [deleted](journal/bugs/closed-sessions-at-limit.md). A repeat or a fetch gets
-#   `unknown_session`, with an unknown outcome.
-# avoid: Open it with an `Idempotency-Key`.
+# test: pass
 """The ID of an ended HTTP session must answer a fetch of an unexpired key.
 
-The session has no key of its own and is closed with `DELETE`. With `--rotate-twice` it has a key, and the fetch uses its
-second ID after the third was issued. The control closes it with `session close`, or rotates once.
+With `--rotate-twice` the session has a key, and the fetch uses its second ID after the third was issued. Otherwise it
+has none, so `DELETE` frees its results: then the fetch, and a repeat in a new session, must be refused with an unknown
+outcome. The control closes it with `session close`, or rotates once.
 """
 
 import asyncio
@@ -53,6 +49,14 @@ async def scenario():
             await get_result(f"sessions/{session}", method="DELETE")
         path = f"sessions/{session}/results/invoice-17"
         status, body = await cluster.send_request(path, method="GET", token=tokens[-1]["token"])
+        if not SESSION_KEY and not IS_CONTROL:
+            session = await open_session()
+            bank = (await get_result(f"sessions/{session}/import/bank"))["$ref"]
+            path = f"sessions/{session}/references/{bank}/call/record"
+            _, repeat = await cluster.send_request(path, {"tag": "again"}, key="invoice-17", token=tokens[-1]["token"])
+            is_unknown = all(response.get("error", {}).get("outcome_unknown") for response in (body, repeat))
+            log = await cluster.read_log("bank")
+            return [] if is_unknown and len(log) == 2 else [f"{body=} {repeat=} {log=}"]
         return [f"the fetch of a key that ran returned status={status}: {body}"] if status != 200 else []
 
 

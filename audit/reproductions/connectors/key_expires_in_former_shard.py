@@ -1,10 +1,5 @@
 # test: race
-# test: fail --paused-client
-# known issue: Lost data and wrong answers
-# trigger: A name has moved, and a fault keeps a repeat from reaching the former shard, or its refusal from reaching the
-#   client, until the key has expired there
-# effect: The call [runs again](journal/bugs/key-expires-in-former-shard.md).
-# avoid: Give a keyed session a constant shard.
+# test: race --paused-client
 """A repeat that is made within its key's retention must not run again, although its session's shard is paused meanwhile.
 
 A payment to `bank` runs from a session in the shard of `ledger`, which is then deployed again in another shard. The only

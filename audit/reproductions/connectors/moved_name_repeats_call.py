@@ -1,11 +1,6 @@
 # test: pass
 # test: pass --rust
-# test: fail --concurrent
-# known issue: Lost data and wrong answers
-# trigger: A name has moved to another shard, and sessions with one key in its former and its current shard submit one
-#   idempotency key at the same time; or a client of release 0.2 repeats a key in the other session
-# effect: The call [runs in both](journal/bugs/repeat-after-deploy.md).
-# avoid: Give a keyed session a constant shard.
+# test: pass --concurrent
 """A keyed call must run only once, although its session is in the shard of a name that moves to another shard.
 
 The call goes to `bank`, which never moves, from a session in the shard of `ledger`. With `--rust` the Rust client makes

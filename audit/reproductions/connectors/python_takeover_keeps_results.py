@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Other defects
-# trigger: Python processes crash with numbered commands in a keyed session
-# effect: Their results [stay](journal/bugs/python-predecessor-results.md), and count toward the client's quota.
-# avoid: Call `close()`, which keeps the keys.
+# test: pass
 """The numbered commands of crashed Python processes must not use up the quota of their keyed session's client.
 
 Each process takes over the session, starts `MONITOR_COUNT` monitors and exits without cleanup. The Python client has

@@ -1,9 +1,4 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A keyed session was opened before its name moved, and repeats a key that the session in the new shard has
-#   saved
-# effect: The call [runs again](journal/bugs/stale-session-repeats-call.md).
-# avoid: Give a keyed session a constant shard.
+# test: pass
 """A keyed call must run only once, although a session that was opened before its name moved repeats it.
 
 Two workers share the session key `payments` in the shard of `ledger`, import `ledger` and `bank`, and pay through

@@ -1,5 +1,5 @@
 # test: pass requires=release-0.2
-"""A Rust client of release 0.2 that reuses a key for another call must get `Conflict`, and not `ShardLost`.
+"""A Rust client of release 0.2 whose keyed call is refused must get `Conflict`, and not `ShardLost`.
 
 In the control the nodes run release 0.2.
 """

@@ -14,8 +14,8 @@ DEPLOYMENT_COUNT = 3
 def reproduce():
     cluster = Cluster(1, shard_count=2)
     stream = RawStream(cluster, 1)
-    opened = stream.perform_request(open_session={"shard": 2 if IS_CONTROL else 1, "key": "raw", "idle_timeout_s": 600})
-    session = opened.session_opened.session
+    options = {"shard": 2 if IS_CONTROL else 1, "key": "raw", "idle_timeout_s": 600, "process": 7}
+    session = stream.perform_request(open_session=options).session_opened.session
     absent = parse_component_id(cluster.deploy_component("bank", COUNTER_V1, 2)["component"])
     # Each deployment takes one ID for its session and one for its component.
     absent.counter += 2 * DEPLOYMENT_COUNT
@@ -27,7 +27,8 @@ def reproduce():
     ]
     assert absent in map(parse_component_id, components), f"none of components={components} has the imported ID"
     call = {"target": response.imported, "method": "increment", "arguments": {"body": cbor2.dumps({"amount": 5})}}
-    response = stream.perform_request(session={"session": session, "submit": {"id": {"sequence": 1}, "call": call}})
+    submit = {"id": {"sequence": 1}, "call": call}
+    response = stream.perform_request(session={"session": session, "process": 7, "submit": submit})
     return response.HasField("fulfilled"), f"a call to the name that was imported before the deployments: {response}"
 
 

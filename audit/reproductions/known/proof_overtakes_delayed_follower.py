@@ -19,13 +19,15 @@ from support import IS_CONTROL, Cluster, RawStream, build_module, refer_to, run_
 
 def share_client_promise(cluster):
     stream = RawStream(cluster, 1)
-    opened = stream.perform_request(open_session={"shard": 1, "key": "hub", "idle_timeout_s": 600}).session_opened
+    options = {"shard": 1, "key": "hub", "idle_timeout_s": 600, "process": 7}
+    opened = stream.perform_request(open_session=options).session_opened
 
     def create_call(component, method, arguments, slots=(), kind="call"):
         target = stream.perform_request(session={"session": opened.session, "import_name": component}).imported
         value = {"body": cbor2.dumps(arguments), "slots": slots}
         call = {"target": target, "method": method, "arguments": value}
-        return {"session": {"session": opened.session, "submit": {"id": {"key": method}, kind: call}}}
+        submit = {"id": {"key": method}, kind: call}
+        return {"session": {"session": opened.session, "key_deadline": opened.key_deadline, "submit": submit}}
 
     stream.send_requests(create_call("contract", "defer_answer", {}, kind="pipelined_call"))
     response = next(response for frame in stream.incoming for response in frame.responses)

@@ -15,7 +15,8 @@ ADDED_SHARD = 2
 
 def spawn_component(cluster, module_hash: str):
     stream = RawStream(cluster, 1)
-    opened = stream.perform_request(open_session={"shard": ADDED_SHARD, "key": "operator", "idle_timeout_s": 600})
+    options = {"shard": ADDED_SHARD, "key": "operator", "idle_timeout_s": 600, "process": 7}
+    opened = stream.perform_request(open_session=options)
     if not opened.HasField("session_opened"):
         return opened
     session = opened.session_opened.session
@@ -23,7 +24,8 @@ def spawn_component(cluster, module_hash: str):
     start_arguments, placement = {"body": cbor2.dumps({}), "slots": []}, {"shard": ADDED_SHARD}
     body = cbor2.dumps({"module": module_hash, "arguments": start_arguments, "labels": {}, "placement": placement})
     call = {"target": spawner, "method": "spawn", "arguments": {"body": body}}
-    return stream.perform_request(session={"session": session, "submit": {"id": {"key": "spawn"}, "call": call}})
+    submit = {"id": {"sequence": opened.session_opened.next_sequence}, "call": call}
+    return stream.perform_request(session={"session": session, "process": 7, "submit": submit})
 
 
 def reproduce() -> tuple[bool, str]:

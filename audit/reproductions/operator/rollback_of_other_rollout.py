@@ -1,11 +1,5 @@
 # test: pass
-# test: fail --admin
-# known issue: Lost data and wrong answers
-# trigger: A session calls `Admin.upgrade` itself, with `expected_incarnation` and no `key`, to give a rollout's module
-#   to a target of its next batch
-# effect: The upgrade [counts as the rollout's own](journal/bugs/rollout-rollback.md), so `rollout rollback` undoes it.
-#   The request equals that of a rollout of release 0.2.
-# avoid: Pass a `key`.
+# test: pass --admin
 """`rollout rollback 1` must change only the components that rollout 1 upgraded.
 
 Rollout 1 upgrades one canary and is aborted. Rollout 2 then upgrades the others. The control leaves out rollout 2.

@@ -1,11 +1,13 @@
 # test: race requires=release-0.2
-"""`rollout rollback` includes the upgrades that a killed command never recorded, also after a binary upgrade.
+"""`rollout rollback` includes the upgrades that a killed command never recorded, or names those that have no key.
 
 A rollout of release 0.2 has saved its first batch of upgrades, which wait for the compiler, when its command and the
-nodes stop. The current binary performs them. The control starts from the current binary.
+nodes stop. The current binary performs them. They have no key, so the command that the rollback prints for each must
+undo it. The control starts from the current binary.
 """
 
 import os
+import re
 import time
 from pathlib import Path
 
@@ -31,6 +33,8 @@ def run_scenario():
     cluster.start_nodes()
     assert wait_until(lambda: all(cluster.call_method(name, "get_version") == 2 for name in NAMES), 20)
     rollback = cluster.run_command("rollout", "rollback", 1)
+    for component in [] if IS_CONTROL else re.findall(r"`vatwork rollback (\S+)`", rollback.stderr):
+        cluster.query_json("rollback", component)
     versions = [cluster.call_method(name, "get_version") for name in NAMES]
     return rollback.returncode == 0 and 2 not in versions, f"versions={versions} after {rollback}"
 

@@ -18,15 +18,15 @@ def run_scenario():
     with Cluster(1, 1) as cluster:
         cluster.run_json("deploy", "probe", module, "--shard", 1)
         stream = Stream(cluster, cluster.run_command("token", "create", "client", "--root", "probe").stdout.strip())
-        session = stream.exchange_request(
-            open_session={"shard": 1, "key": "k", "idle_timeout_s": 3600}
-        ).session_opened.session
-        root = stream.exchange_request(session={"session": session, "import_name": "probe"}).imported
+        options = {"shard": 1, "key": "k", "idle_timeout_s": 3600, "process": 7}
+        opened = stream.exchange_request(open_session=options).session_opened
+        session = {"session": opened.session, "key_deadline": opened.key_deadline}
+        root = stream.exchange_request(session={**session, "import_name": "probe"}).imported
         command, sizes = {"release": {}} if IS_CONTROL else {"monitor": root}, cluster.measure_rss_mib()
         for frame in range(FRAME_COUNT):
             keys = [f"{frame:04}-{index:04}".ljust(1024, "x") for index in range(FRAME_LENGTH)]
             stream.send_requests(
-                [Request(session={"session": session, "submit": {"id": {"key": key}, **command}}) for key in keys]
+                [Request(session={**session, "submit": {"id": {"key": key}, **command}}) for key in keys]
             )
             for _ in keys:
                 stream.responses.get(timeout=30)

@@ -28,7 +28,7 @@ def run_scenario():
         time.sleep(1)
         stream = Stream(cluster, sender)
         session = stream.exchange_request(
-            open_session={"shard": 1, "key": "k", "idle_timeout_s": 600}
+            open_session={"shard": 1, "key": "k", "idle_timeout_s": 600, "process": 7}
         ).session_opened.session
         root = stream.exchange_request(session={"session": session, "import_name": "relay"}).imported
         for index in range(MESSAGE_COUNT):
@@ -38,7 +38,8 @@ def run_scenario():
                     "id": {"sequence": index + 1},
                     "send": {"target": root, "method": "forward_document", "arguments": arguments},
                 }
-                assert stream.exchange_request(session={"session": session, "submit": submit}).HasField("done")
+                request = {"session": session, "process": 7, "submit": submit}
+                assert stream.exchange_request(session=request).HasField("done")
             else:
                 status, text = cluster.send_http(
                     "POST", "/v1/components/relay/send/forward_document", {"byte_count": BYTE_COUNT}, sender

@@ -45,14 +45,14 @@ def open_stream(cluster, token):
 def prepare_client(cluster):
     token = cluster.run_command("token", "create", "client", "--root", "probe").stdout.strip()
     stream = Stream(cluster, token)
-    session = stream.exchange_request(
-        open_session={"shard": 1, "key": "k", "idle_timeout_s": 600}
-    ).session_opened.session
-    root = stream.exchange_request(session={"session": session, "import_name": "probe"}).imported
+    options = {"shard": 1, "key": "k", "idle_timeout_s": 600, "process": 7}
+    opened = stream.exchange_request(open_session=options).session_opened
+    session = {"session": opened.session, "key_deadline": opened.key_deadline}
+    root = stream.exchange_request(session={**session, "import_name": "probe"}).imported
     call = {"target": root, "method": "raise_panic", "arguments": {"body": b"\xa1\x64text\x79\x10\x00" + b"x" * 4096}}
-    response = stream.exchange_request(session={"session": session, "submit": {"id": {"key": "k"}, "call": call}})
+    response = stream.exchange_request(session={**session, "submit": {"id": {"key": "k"}, "call": call}})
     print(f"message_bytes={len(response.rejected.reason.trapped)}")
-    return token, [{"session": {"session": session, "fetch": {"key": "k"}}}] * 400, 800
+    return token, [{"session": {**session, "fetch": {"key": "k"}}}] * 400, 800
 
 
 def run_scenario():

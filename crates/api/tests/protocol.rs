@@ -79,6 +79,7 @@ fn every_request_survives_encoding() {
                 idle_timeout_s: 9,
                 sheds_load: true,
                 process: vatwork_types::ProcessId(8),
+                options: Default::default(),
             },
         ),
         RequestBody::Shard(ShardId(3), ShardRequest::Inspect(Query::Statistics)),

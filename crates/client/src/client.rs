@@ -11,7 +11,9 @@ use vatwork_types::{
     cluster_map::ClusterMap,
     control::{ControlRequest, ControlResponse, NameHistory},
     request::{RequestBody, RequestError, Response, ShardRequest},
-    session::{RequestOptions, SINGLE_USE_KEY_PREFIX, SessionOperation, is_sessionless_key},
+    session::{
+        OpenOptions, RequestOptions, SINGLE_USE_KEY_PREFIX, SessionOperation, is_sessionless_key,
+    },
     status::NodeStatus,
 };
 
@@ -121,26 +123,23 @@ impl Client {
     /// If `options.key` names an existing session, this takes it over: see [`Session`].
     pub async fn open_session(&self, options: SessionOptions) -> Result<Session> {
         let opened = self.send_open_request(&options).await?;
-        let moved_names = self.find_moved_names(&opened, &options).await?;
-        Ok(self.start_session(self.take_over_session(opened).await?, &options, moved_names))
+        let moved_names = self.find_moved_names(&options).await?;
+        let opened = take_over_session(self, opened, options.cleanup).await?;
+        Ok(self.start_session(opened, &options, moved_names))
     }
 
     /// Like [`Self::open_session`], but leaves an existing session with the process that has it.
     /// Use it for imports and for commands with idempotency keys.
     pub async fn join_session(&self, options: SessionOptions) -> Result<Session> {
         let opened = self.send_open_request(&options).await?;
-        let moved_names = self.find_moved_names(&opened, &options).await?;
+        let moved_names = self.find_moved_names(&options).await?;
         Ok(self.start_session(opened, &options, moved_names))
     }
 
-    /// `None` if the shard of `opened` cannot depend on a name, or its node precedes release 0.3.
-    async fn find_moved_names(
-        &self,
-        opened: &OpenedSession,
-        options: &SessionOptions,
-    ) -> Result<Option<MovedNames>> {
+    /// `None` if the session's shard cannot depend on a name.
+    async fn find_moved_names(&self, options: &SessionOptions) -> Result<Option<MovedNames>> {
         let (Some(shard), Some(key)) = (options.shard, &options.key) else { return Ok(None) };
-        if opened.idle_timeout_s == 0 || is_sessionless_key(key) {
+        if is_sessionless_key(key) {
             return Ok(None);
         }
         let moved_names = MovedNames::new(shard, key.clone());
@@ -165,13 +164,13 @@ impl Client {
             idle_timeout_s,
             sheds_load: options.sheds_load,
             process,
+            options: OpenOptions {
+                has_automatic_cleanup: options.cleanup == Cleanup::Automatic,
+                ..OpenOptions::default()
+            },
         };
         let body = RequestBody::Shard(shard, request);
         OpenedSession::from_response(self.send_request(ClientRequest::Routed(body)).await?, process)
-    }
-
-    async fn take_over_session(&self, opened: OpenedSession) -> Result<OpenedSession> {
-        take_over_session(opened, |request| self.send_request(request)).await
     }
 
     fn start_session(
@@ -190,7 +189,7 @@ impl Client {
         let request = ClientRequest::from_operation(id, SessionOperation::KeepAlive);
         let response = self.send_request(request).await?;
         let opened = OpenedSession::from_response(response, generate_process_id())?;
-        let opened = self.take_over_session(opened).await?;
+        let opened = take_over_session(self, opened, Cleanup::Manual).await?;
         let windows = Windows::new(false, self.shared.limited_bytes.clone());
         Ok(Session::new(self, opened, Origin::Resumed, Cleanup::Manual, windows, None))
     }
@@ -278,6 +277,11 @@ pub(crate) fn check_key(key: &str) -> Result<()> {
     }
     let message = format!("key={key:?} starts with U+0000, which is reserved; add a prefix to it");
     Err(RequestError::Invalid { message }.into())
+}
+
+/// For [`RequestOptions::submission_time_us`].
+pub fn get_unix_time_us() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 pub(crate) fn generate_process_id() -> ProcessId {

@@ -40,10 +40,10 @@ mod window;
 
 pub use client::{
     Client, FIRST_KERNEL_SHARD, generate_key, generate_single_use_key, generate_trace,
+    get_unix_time_us,
 };
 pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
-pub use numbering::NextSequence;
 pub use operator::{
     ClusterSurvey, Deployment, DeploymentIdentity, DeploymentOutcome, EncodedArguments, Operator,
     SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments, collect_pages,

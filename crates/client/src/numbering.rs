@@ -18,12 +18,6 @@ use crate::{Error, Result};
 /// Above every number of the kernel.
 const MIN_OFFSET: u64 = 2 * MAX_TAKEOVER_SEQUENCE;
 
-/// The number of a session's next command, which can be stored but not compared. Release 0.2 let a
-/// program conclude that a lower number was saved, and such a program must not compile.
-#[derive(Clone, Copy, Debug, serde::Serialize)]
-#[serde(transparent)]
-pub struct NextSequence(pub(crate) u64);
-
 /// How the application obtained a session.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Origin {

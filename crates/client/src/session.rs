@@ -36,15 +36,12 @@ use crate::{
     maintenance::Maintenance,
     moved_names::MovedNames,
     name_table::NameTable,
-    numbering::{NextSequence, Numbering, Origin},
+    numbering::{Numbering, Origin},
     pending::{self, Decoder},
     reply::{Reply, ReplySender},
     unread_refusals::UnreadRefusals,
     window::{Permit, Windows},
 };
-
-/// For a session whose node does not report its idle timeout.
-const DEFAULT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub struct SessionOptions {
@@ -82,7 +79,6 @@ pub(crate) struct OpenedSession {
     pub process: ProcessId,
     pub owner: ProcessId,
     next_sequence: u64,
-    /// 0 from a node before release 0.3.
     pub idle_timeout_s: u32,
     pub key_deadline: u64,
 }
@@ -161,10 +157,7 @@ impl Session {
         windows: Windows,
         moved_names: Option<MovedNames>,
     ) -> Self {
-        let keep_alive_interval = match idle_timeout_s {
-            0 => DEFAULT_KEEP_ALIVE_INTERVAL,
-            _ => compute_keep_alive_interval(idle_timeout_s),
-        };
+        let keep_alive_interval = compute_keep_alive_interval(idle_timeout_s);
         let (drop_sender, drop_receiver) = oneshot::channel();
         let state = Arc::new(SessionState {
             client: client.clone(),
@@ -206,12 +199,6 @@ impl Session {
     /// gave a command of this session, saved or not.
     pub fn get_sequence_end(&self) -> u64 {
         self.0.numbering.to_application_sequence(*self.0.next_sequence.lock())
-    }
-
-    #[deprecated = "a lower number no longer shows that a command was saved: call `fetch_result` \
-                    for that, and `get_sequence_end` for the next number"]
-    pub fn get_next_sequence(&self) -> NextSequence {
-        NextSequence(self.get_sequence_end())
     }
 
     /// Requires an operator token.
@@ -377,7 +364,7 @@ impl Session {
     }
 
     /// Like [`Self::submit_raw_command`]. The session supplies `options.process`, and
-    /// `options.key_deadline` if that is 0.
+    /// `options.key_deadline` and `options.submission_time_us` if they are 0.
     pub fn submit_raw_command_with(
         &self,
         options: RequestOptions,
@@ -425,8 +412,12 @@ impl Session {
                 0 => self.get_key_deadline(),
                 deadline => deadline,
             };
+            let submission_time_us = match options.submission_time_us {
+                0 => crate::get_unix_time_us(),
+                time_us => time_us,
+            };
             self.enqueue_operation(
-                RequestOptions { key_deadline, ..options },
+                RequestOptions { key_deadline, submission_time_us, ..options },
                 SessionOperation::Submit { id, trace, command },
                 &reply,
                 permit,

@@ -91,6 +91,7 @@ impl Kernels {
             idle_timeout_s: 3600,
             sheds_load: false,
             process: Default::default(),
+            options: Default::default(),
         };
         kernels.send_request(SHARDS[0], request);
         kernels.run_rounds(3);

@@ -59,6 +59,7 @@ pub fn capture_packets() -> Vec<Vec<u8>> {
                     idle_timeout_s: 60,
                     sheds_load: false,
                     process: Default::default(),
+                    options: Default::default(),
                 },
             ),
         };

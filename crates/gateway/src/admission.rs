@@ -1,16 +1,13 @@
 //! Decides what the gateway does with each request of an authenticated caller.
 //!
-//! Commands are always forwarded, because only the kernel can consume their sequence numbers.
+//! A current client's commands are always forwarded, because only the kernel can consume their sequence numbers.
 
-use std::{
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{sync::Arc, time::Duration};
 
 use vatwork_api::{ClientRequest, KeyCheck};
-use vatwork_client::{Client, Operator};
+use vatwork_client::{Client, Operator, get_unix_time_us};
 use vatwork_types::{
-    ComponentId, SessionId, ShardId,
+    ComponentId, ProcessId, SessionId, ShardId,
     backup::{BackupRequest, CAPTURE_ACTION, CutStep, RestoreStep},
     control::{ActionBatch, ControlRequest},
     inspect::{Query, Report},
@@ -85,6 +82,9 @@ pub(crate) fn admit_request(
             });
         }
     };
+    if let (RequestBody::Shard(_, request), Origin::Client) = (&body, origin) {
+        check_client_protocol(request)?;
+    }
     match &body {
         RequestBody::Control(
             ControlRequest::RecordActions(_)
@@ -147,6 +147,34 @@ pub(crate) fn admit_request(
             body: body.into(),
         }),
     })
+}
+
+/// Refuses a request that lacks a field without which a call can run twice. Clients before 0.3 omit
+/// those.
+fn check_client_protocol(request: &ShardRequest) -> Result<(), RequestError> {
+    let describe_omission = |field: &str| {
+        format!("a client that omits `{field}` can repeat a call: upgrade the client library")
+    };
+    let field = match request {
+        ShardRequest::OpenSession { process: ProcessId(0), .. } => "process",
+        ShardRequest::Session { options, operation, .. } => match operation {
+            SessionOperation::TakeOver { skips_sequences: false, .. } => "skips_sequences",
+            SessionOperation::Submit { id: CommandId::Key(key), .. }
+                if options.key_deadline == 0 =>
+            {
+                // This can be the resend of a command that ran before the node's upgrade.
+                let advice = describe_omission("key_deadline") + "; this command is refused as if";
+                return Err(RequestError::from_key_conflict(&advice, key));
+            }
+            _ if operation.requires_owner() && options.process == ProcessId(0) => {
+                // A `conflict` with an unknown outcome, for the same reason.
+                return Err(RequestError::ShardLost { message: describe_omission("process") });
+            }
+            _ => return Ok(()),
+        },
+        _ => return Ok(()),
+    };
+    Err(RequestError::Invalid { message: describe_omission(field) })
 }
 
 /// What the audit log must hold before `body` is forwarded. The group that performs any other
@@ -224,8 +252,7 @@ pub(crate) async fn prepare_request(
                 }
             }
             let Some(action) = action else { return Ok(*body) };
-            let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-            let batch = ActionBatch::from_repeatable_action(action, unix_time_us);
+            let batch = ActionBatch::from_repeatable_action(action, get_unix_time_us());
             let operator = Operator::new(client);
             let record = operator.send_control(ControlRequest::RecordActions(batch));
             match *body {

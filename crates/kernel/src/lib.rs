@@ -18,6 +18,7 @@
 //! | `lifecycle` | Modules, spawn, upgrade, migration, termination and the sweeper. |
 //! | `trees` | The ancestry, limits and termination of spawn trees. |
 //! | `session` | Durable client sessions. |
+//! | `keys` | The idempotency keys that each component has received. |
 //! | `inspect`, `audit` | Read-only reports. |
 //! | `backup` | Checking a consistent cut, and loading one. |
 //! | `forced_recovery`, `replacement` | Continuing after a shard has lost its majority, or its state. |
@@ -32,6 +33,7 @@ mod forced_recovery;
 mod identity;
 mod inspect;
 mod kernel;
+mod keys;
 mod lifecycle;
 mod location;
 mod names;

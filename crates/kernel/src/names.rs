@@ -17,6 +17,7 @@ use vatwork_types::ShardId;
 
 use crate::{
     identity::{HolderId, Identity, PromiseId},
+    session::sequences::compute_order_group,
     storage::encode,
 };
 
@@ -46,18 +47,13 @@ pub fn compose_name(kind: NameKind, lifetime: Incarnation, epoch: u64, serial: u
 ///
 /// Clients copy names between sessions and keep them after a release or a session's end. Such a name
 /// designates its first referent or nothing, and receiving that referent again restores it.
-pub fn derive_session_name(
-    shard: ShardId,
-    session: HolderId,
-    identity: Identity,
-    order_group: u32,
-) -> LocalName {
+pub fn derive_session_name(shard: ShardId, session: HolderId, identity: Identity) -> LocalName {
     let hash = blake3::hash(&encode(&(shard, session, identity)));
     let (words, _) = hash.as_bytes().as_chunks();
     let [epoch, serial] = [words[0], words[1]].map(u64::from_le_bytes);
     // The serial 0 is reserved for roots.
     let serial = serial >> (u64::BITS - SERIAL_BITS) | 1;
-    compose_name(identity.get_name_kind(), order_group, epoch, serial)
+    compose_name(identity.get_name_kind(), compute_order_group(identity), epoch, serial)
 }
 
 pub fn get_root_name(component: HolderId) -> LocalName {

@@ -76,6 +76,7 @@ impl Cluster {
                 idle_timeout_s,
                 sheds_load: false,
                 process: Default::default(),
+                options: Default::default(),
             },
         );
         let Response::SessionOpened { session, .. } = cluster.wait_for_response() else {

@@ -65,6 +65,7 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
     let shard_count = list_kernel_shards(cluster).len() as u64;
     let manifest_count = row_counts.get("manifests").copied().unwrap_or(0);
     let count = row_counts.get("components").copied().unwrap_or(0);
+    let key_count = row_counts.get("used_keys").copied().unwrap_or(0);
     let trees = trees.unwrap_or(TreeCounts {
         child_count: count,
         parent_count: count,
@@ -76,6 +77,9 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
         "compared_peers" | "backlog_wait_end" => *row_count > shard_count,
         // Its removal takes longer than the simulation waits.
         "unreported_letters" => *row_count > shard_count,
+        // A used key lasts for a day, and has an alarm that removes it.
+        "used_keys" => false,
+        "alarms" => *row_count > key_count,
         // The ancestry in an exit record, and its charge to each ancestor.
         "tree_members" => *row_count > trees.child_count,
         "tree_usage" => *row_count > shard_count * trees.parent_count,

@@ -38,6 +38,7 @@ impl TestCluster {
             idle_timeout_s: u32::MAX,
             sheds_load: false,
             process: Default::default(),
+            options: Default::default(),
         };
         let request_id = self.run_session_request(request);
         match self.session.responses.remove(&request_id) {

@@ -77,6 +77,11 @@ pub enum Query {
     IsAllocated {
         component: ComponentId,
     },
+    /// The idempotency keys that `component` and the earlier components of its name have received.
+    UsedKeys {
+        component: ComponentId,
+        after: Option<crate::keys::KeyHash>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +101,7 @@ pub enum Report {
     Sessions(Vec<SessionSummary>),
     KeyStatus(KeyStatus),
     IsAllocated(bool),
+    UsedKeys(crate::keys::KeyPage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -271,11 +277,6 @@ pub struct UpgradeRecord {
     /// The traps of the incarnation that this record started. Set when the incarnation ends.
     #[serde(default)]
     pub final_trap_count: u64,
-}
-
-impl UpgradeRecord {
-    /// The `key` of an upgrade that a rollout of release 0.1 or 0.2, which sent none, may have requested.
-    pub const UNKNOWN_KEY: &str = "unknown";
 }
 
 impl ComponentDetails {

@@ -10,6 +10,7 @@ pub mod format;
 pub mod hashing;
 mod ids;
 pub mod inspect;
+pub mod keys;
 pub mod latency;
 pub mod manifest;
 pub mod module_chunks;

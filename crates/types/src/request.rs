@@ -11,8 +11,9 @@ use crate::{
     backup::{BackupRequest, BackupResponse},
     control::{ControlRequest, ControlResponse},
     inspect::{Query, Report},
+    keys::KeyInheritance,
     overload::{Cause, Overload},
-    session::{Capability, RequestOptions, SessionOperation},
+    session::{Capability, OpenOptions, RequestOptions, SessionOperation},
 };
 
 /// The authenticated caller, set by the node that accepted the connection.
@@ -85,13 +86,21 @@ pub enum ShardRequest {
     /// `Overloaded`, and so delays no later command. A live session keeps its `sheds_load`, and
     /// `idle_timeout_s` only rises.
     /// `process` owns a new session, and must send `TakeOver` to own an existing one.
-    OpenSession { key: String, idle_timeout_s: u32, sheds_load: bool, process: ProcessId },
+    OpenSession {
+        key: String,
+        idle_timeout_s: u32,
+        sheds_load: bool,
+        process: ProcessId,
+        options: OpenOptions,
+    },
     /// Only the client that opened `session` can use it.
     Session { session: SessionId, options: RequestOptions, operation: SessionOperation },
     /// Operators only.
     Inspect(Query),
     /// Returns `Generation`, whether or not the component exists.
     GetGeneration(ComponentId),
+    /// Operators only. Returns `Done`.
+    InheritKeys(Box<KeyInheritance>),
 }
 
 impl ShardRequest {
@@ -100,6 +109,7 @@ impl ShardRequest {
         match self {
             Self::OpenSession { key, .. } => key.len(),
             Self::Session { operation, .. } => operation.get_payload_size(),
+            Self::InheritKeys(inheritance) => size_of_val(&inheritance.page.keys[..]),
             Self::Inspect(_) | Self::GetGeneration(_) => 0,
         }
     }
@@ -174,24 +184,33 @@ pub enum RequestError {
     ShardLost { message: String },
 }
 
-/// Ends the message of [`RequestError::from_ambiguous_key`]. Programs match that error as a `Conflict`.
+/// Ends the message of every key's `Conflict`. The Rust client of 0.3 recognizes one by this text.
 const AMBIGUOUS_KEY_SUFFIX: &str = "was used for a different command, or for this one before a \
                                     name in it was deployed again";
 
 impl RequestError {
     /// A `Conflict` whose outcome is unknown, because the caller may be repeating the stored command.
     pub fn from_ambiguous_key(key: &str) -> Self {
-        Self::Conflict { message: format!("idempotency key={key:?} {AMBIGUOUS_KEY_SUFFIX}") }
+        let advice = "fetch the key's result, or use a new key for a new call; unless a release \
+                      before 0.3 stored this command in another form,";
+        Self::from_key_conflict(advice, key)
     }
 
     /// The same for a `key` that the session with `session_key` in another `shard` stores.
     pub fn from_key_of_other_shard(session_key: &str, shard: ShardId, key: &str) -> Self {
-        let message = format!(
+        let advice = format!(
             "a name has moved between shards: open the session with key={session_key:?} in \
              shard={shard} to get the stored outcome, or use a new idempotency key for a new call; \
-             in that session, idempotency key={key:?} {AMBIGUOUS_KEY_SUFFIX}"
+             in that session,"
         );
-        Self::Conflict { message }
+        Self::from_key_conflict(&advice, key)
+    }
+
+    /// `advice` starts the sentence about `key` that ends the message.
+    pub fn from_key_conflict(advice: &str, key: &str) -> Self {
+        Self::Conflict {
+            message: format!("{advice} idempotency key={key:?} {AMBIGUOUS_KEY_SUFFIX}"),
+        }
     }
 
     pub const fn from_overload(cause: Cause, retry_after_ms: u32) -> Self {

@@ -86,6 +86,21 @@ pub struct RequestOptions {
     /// From the command's `Accepted`. A `Fetch` is refused as `NoStoredResult` if the key has expired
     /// and now has another command's result. 0 accepts any result.
     pub fingerprint: u64,
+    /// The Unix time at which a keyed message was submitted, the same in each attempt. Its target
+    /// refuses it if it may have forgotten the key since. 0 stands for the time of its admission.
+    pub submission_time_us: u64,
+    /// For a `TakeOver`, or a `KeepAlive` with a `process`: see [`OpenOptions::has_automatic_cleanup`].
+    pub has_automatic_cleanup: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenOptions {
+    /// No other process reads the owner's numbered results. A takeover by a process that states the
+    /// same frees them.
+    pub has_automatic_cleanup: bool,
+    /// The Unix time of the request, or 0. It cannot continue a session that an operator has closed
+    /// since. Only the gateway sets this, because its opens have no `process`.
+    pub submission_time_us: u64,
 }
 
 /// What a session that sheds load does with a numbered message whose target is overloaded.

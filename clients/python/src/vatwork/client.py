@@ -13,14 +13,14 @@ from vatwork._driver import Driver
 from vatwork._names import CONTROL_SHARD, find_other_shards, parse_component_id, resolve_name
 from vatwork._window import ClientBudget, Windows
 from vatwork.config import ClientConfig
-from vatwork.errors import EncodeError, SessionFencedError
+from vatwork.errors import EncodeError
 from vatwork.pending import Steps
 from vatwork.session import Session
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
 from vatwork.v1.session_pb2 import KeyCheck, OpenSession, SessionRequest, TakeOver
-from vatwork.v1.value_pb2 import Empty
 
 FIRST_KERNEL_SHARD = 1
+PROTOCOL_VERSION = 4
 
 
 def generate_process_id() -> int:
@@ -124,36 +124,28 @@ class Client:
             idle_timeout_s=idle_timeout_s,
             sheds_load=sheds_load,
             process=process,
+            protocol_version=PROTOCOL_VERSION,
+            has_automatic_cleanup=True,
         )
         opened = yield from self._request_session(Request(open_session=operation), shard)
         key_check = None
-        # A node before release 0.3 reports no `idle_timeout_s`, and keeps no history of names.
-        if checked_key is not None and opened.idle_timeout_s:
+        if checked_key is not None:
             key_check = KeyCheck(session_key=checked_key)
             if name := self._last_resolved_names.get(shard):
                 other_shards = yield from find_other_shards(self._driver, name, shard)
                 key_check.other_shards.extend(other_shards)
-        if (
-            takes_over
-            and not opened.owner
-            and not (yield from self._is_fenced(opened, process, shard))
-        ):
-            # The node is of release 0.1, which refuses `take_over`. The session stays without an
-            # owner after that node's upgrade, so no process ID may be sent.
-            process = 0
         while takes_over and opened.owner != process:
             # Each attempt has a new ID, so that no ID becomes the owner twice.
             process = generate_process_id()
             take_over = TakeOver(previous_owner=opened.owner, skips_sequences=True)
             request = SessionRequest(session=opened.session, process=process, take_over=take_over)
+            request.has_automatic_cleanup = True
             opened = yield from self._request_session(Request(session=request), shard)
         if takes_over:
             for listener in self._driver.takeover_listeners.copy():
                 listener(opened.session, process)
         windows = Windows(self._budget, sheds_load)
-        return Session(
-            self._driver, opened, process, idle_timeout_s, windows, key is not None, key_check
-        )
+        return Session(self._driver, opened, process, windows, key is not None, key_check)
 
     def _resolve_name(self, name: str) -> Steps[str]:
         component = yield from resolve_name(self._driver, name)
@@ -162,14 +154,6 @@ class Client:
 
     def _request_session(self, request: Request, shard: int) -> Steps[SessionOpened]:
         return (yield from self._driver.perform_request(Submission(request, shard))).session_opened
-
-    def _is_fenced(self, opened: SessionOpened, process: int, shard: int) -> Steps[bool]:
-        request = SessionRequest(session=opened.session, process=process, keep_alive=Empty())
-        try:
-            yield from self._request_session(Request(session=request), shard)
-        except SessionFencedError:
-            return True
-        return False
 
     def _choose_shard(self) -> int:
         shards = [

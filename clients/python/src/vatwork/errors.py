@@ -100,9 +100,9 @@ class NotFoundError(RefusedError):
 
 
 class ConflictError(RefusedError):
-    """The idempotency key or sequence number was used for a different command.
+    """The idempotency key or sequence number was used for another command or session.
 
-    That may be the same call, made before its target's name was deployed again.
+    With a key that may be the same call, so the outcome is unknown.
     """
 
 

@@ -51,7 +51,6 @@ class Session:
         driver: Driver,
         opened: SessionOpened,
         process: int,
-        idle_timeout_s: int,
         windows: Windows,
         has_key: bool,
         key_check: KeyCheck | None,
@@ -76,10 +75,8 @@ class Session:
         self._answered_sequences: set[int] = set()
         self._unanswered_sequences: dict[int, Submission] = {}
         self._key_deadline = opened.key_deadline
-        # An existing session keeps its own timeout, which nodes before release 0.3 do not report.
-        idle_timeout_s = opened.idle_timeout_s or idle_timeout_s
         self._keep_alive_interval_s = min(
-            idle_timeout_s / KEEP_ALIVES_PER_IDLE_TIMEOUT, MAX_KEEP_ALIVE_INTERVAL_S
+            opened.idle_timeout_s / KEEP_ALIVES_PER_IDLE_TIMEOUT, MAX_KEEP_ALIVE_INTERVAL_S
         )
         self._keep_alive_time = time.monotonic() + self._keep_alive_interval_s
         self._last_maintenance: Submission | None = None
@@ -155,7 +152,9 @@ class Session:
     def _leave_keyed_session(self) -> Steps[None]:
         """No later process would discard the results of this one's numbered commands."""
         self._add_weak_maintenance()
-        yield from self._leave_session(SessionRequest(keep_alive=Empty()))
+        # With `process`, this keeps the next takeover from freeing the calls in progress.
+        process = self._process if self._has_numbered_commands else 0
+        yield from self._leave_session(SessionRequest(keep_alive=Empty(), process=process))
         yield from self._discard_finished_results()
         self._check_save_status()
 
@@ -317,6 +316,7 @@ class Session:
             submission.on_answer = lambda: self._record_answer(command_id.sequence)
         else:
             command_id.key, operation.key_deadline = idempotency_key, self._key_deadline
+            operation.submission_time_us = time.time_ns() // 1000
             if self._key_check is not None and self._key_check.other_shards:
                 operation.key_check.CopyFrom(self._key_check)
         self._driver.submit_request(submission)

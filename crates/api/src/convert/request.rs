@@ -4,7 +4,7 @@ use vatwork_types::{
     ProcessId, SessionId, ShardId,
     control::ControlRequest,
     request::{RequestBody, ShardRequest},
-    session::{RequestOptions, TargetOverload},
+    session::{OpenOptions, RequestOptions, TargetOverload},
 };
 
 use super::{
@@ -15,6 +15,9 @@ use crate::{
     ClientFrame, ClientRequest, KeyCheck, MAX_FRAME_REQUEST_COUNT,
     proto::{self, request::Body, session_request::Operation},
 };
+
+/// See `OpenSession.protocol_version`.
+const PROTOCOL_VERSION: u32 = 4;
 
 impl From<ClientFrame> for proto::ClientFrame {
     fn from(frame: ClientFrame) -> Self {
@@ -60,18 +63,24 @@ impl From<ClientRequest> for Body {
                     idle_timeout_s,
                     sheds_load,
                     process: ProcessId(process),
+                    options,
                 } => Self::OpenSession(proto::OpenSession {
                     shard,
                     key,
                     idle_timeout_s,
                     sheds_load,
                     process,
+                    protocol_version: PROTOCOL_VERSION,
+                    has_automatic_cleanup: options.has_automatic_cleanup,
                 }),
                 ShardRequest::Session { session, options, operation } => {
                     encode_session_request(session, options, operation.into(), None)
                 }
                 ShardRequest::Inspect(query) => {
                     Self::Inspect(proto::Inspect { shard, query_json: encode_json(&query) })
+                }
+                ShardRequest::InheritKeys(inheritance) => {
+                    Self::InheritKeys(encode_postcard(&(ShardId(shard), inheritance)))
                 }
                 ShardRequest::GetGeneration(component) => Self::GetGeneration(component.into()),
             },
@@ -102,6 +111,8 @@ fn encode_session_request(
         key_deadline: options.key_deadline,
         keeps_shared_names: options.keeps_shared_names,
         fingerprint: options.fingerprint,
+        has_automatic_cleanup: options.has_automatic_cleanup,
+        submission_time_us: options.submission_time_us,
         key_check: key_check.map(|check| {
             Box::new(proto::KeyCheck {
                 session_key: check.session_key.clone(),
@@ -123,12 +134,21 @@ impl TryFrom<Body> for ClientRequest {
     fn try_from(body: Body) -> Result<Self> {
         Ok(Self::Routed(match body {
             Body::Session(request) => return request.try_into(),
+            Body::OpenSession(request) if request.protocol_version > PROTOCOL_VERSION => {
+                return Err(MalformedMessage(format!(
+                    "the client has protocol_version={}, and this node has {PROTOCOL_VERSION}: \
+                     upgrade the nodes first",
+                    request.protocol_version
+                )));
+            }
             Body::OpenSession(proto::OpenSession {
                 shard,
                 key,
                 idle_timeout_s,
                 sheds_load,
                 process,
+                protocol_version: _,
+                has_automatic_cleanup,
             }) => RequestBody::Shard(
                 ShardId(shard),
                 ShardRequest::OpenSession {
@@ -136,6 +156,7 @@ impl TryFrom<Body> for ClientRequest {
                     idle_timeout_s,
                     sheds_load,
                     process: ProcessId(process),
+                    options: OpenOptions { has_automatic_cleanup, submission_time_us: 0 },
                 },
             ),
             Body::Inspect(proto::Inspect { shard, query_json }) => {
@@ -146,6 +167,10 @@ impl TryFrom<Body> for ClientRequest {
                 ShardId(component.shard),
                 ShardRequest::GetGeneration(component.into()),
             ),
+            Body::InheritKeys(bytes) => {
+                let (shard, inheritance) = decode_postcard(&bytes, "Request.inherit_keys")?;
+                RequestBody::Shard(shard, ShardRequest::InheritKeys(inheritance))
+            }
             Body::Backup(bytes) => {
                 let (shard, request) = decode_postcard(&bytes, "Request.backup")?;
                 RequestBody::Backup(shard, request)

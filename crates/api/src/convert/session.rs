@@ -94,6 +94,8 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             request_age_us: 0,
             target_overload,
             fingerprint: request.fingerprint,
+            has_automatic_cleanup: request.has_automatic_cleanup,
+            submission_time_us: request.submission_time_us,
             predecessor: request.predecessor,
             key_deadline: request.key_deadline,
             keeps_shared_names: request.keeps_shared_names,

@@ -32,7 +32,7 @@ pub struct ListArguments {
 pub struct CloseArguments {
     /// The ID that `session list` shows
     session: SessionId,
-    /// Also free its idempotency keys, so that a repeated call runs again
+    /// Also free the results of its idempotency keys, so that a repeated call gets a conflict
     #[arg(long)]
     discard_keys: bool,
     #[command(flatten)]

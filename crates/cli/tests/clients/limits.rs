@@ -92,17 +92,28 @@ fn create_upload(byte_count: usize) -> ClientRequest {
     }))
 }
 
+fn create_keyed_request(
+    session: &vatwork_client::Session,
+    operation: SessionOperation,
+) -> ClientRequest {
+    let options = vatwork_types::session::RequestOptions {
+        key_deadline: session.get_key_deadline(),
+        ..Default::default()
+    };
+    ClientRequest::with_options(session.get_id(), options, operation)
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn grpc_accepts_each_limit_and_refuses_one_more() {
     let cluster = start_capped_node("counter_v1.wasm");
     let (client, root) = import_root(&cluster).await;
-    let (session, target) = (root.get_session().get_id(), root.get_name());
+    let target = root.get_name();
     let create_send = |[key_bytes, method_bytes, body_bytes, slot_count]: [usize; 4]| {
         let arguments = Value { body: vec![0; body_bytes], slots: vec![target; slot_count] };
         let command = Command::Send { target, method: "m".repeat(method_bytes), arguments };
         let id = CommandId::Key("k".repeat(key_bytes));
-        ClientRequest::from_operation(
-            session,
+        create_keyed_request(
+            root.get_session(),
             SessionOperation::Submit { id, trace: TraceId(1), command },
         )
     };
@@ -118,7 +129,8 @@ async fn grpc_accepts_each_limit_and_refuses_one_more() {
             assert_eq!(error.is_some(), excess == 1, "limit={limit} error={error:?}");
             error.inspect(|error| assert_contains(&error.to_string(), &format!("={}", limit + 1)));
         }
-        let request = ClientRequest::from_operation(session, SessionOperation::KeepAlive);
+        let request =
+            ClientRequest::from_operation(root.get_session().get_id(), SessionOperation::KeepAlive);
         let mut frames =
             send_frame(&cluster, vec![request; MAX_FRAME_REQUEST_COUNT + excess]).await;
         assert_eq!(frames.message().await.is_err(), excess == 1);
@@ -199,7 +211,7 @@ async fn results_that_are_never_discarded_do_not_exhaust_memory() {
     let (client, root) = import_root(&cluster).await;
     let (session, command) = (root.get_session(), prepare_large_read(&root).await);
     let send_operation = async |operation| {
-        let request = ClientRequest::from_operation(session.get_id(), operation);
+        let request = create_keyed_request(session, operation);
         let response = client.send_request(request).await.unwrap();
         assert!(matches!(response, Response::Settled(Ok(value)) if value.body.len() > 1_000_000));
     };

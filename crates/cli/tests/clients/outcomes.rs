@@ -123,7 +123,7 @@ async fn every_failure_says_whether_the_call_may_have_taken_effect() {
 }
 
 #[test]
-fn keyed_failure_has_an_unknown_outcome_unless_it_is_malformed_or_its_key_was_looked_up() {
+fn keyed_failure_has_an_unknown_outcome_unless_it_is_malformed() {
     let cluster = TestCluster::start(1);
     cluster.run("deploy counter counter_v1.wasm");
     let http = HttpClient::new(&cluster, 1);
@@ -137,7 +137,7 @@ fn keyed_failure_has_an_unknown_outcome_unless_it_is_malformed_or_its_key_was_lo
         )
     };
     assert_eq!(send_keyed_request("counter", &["-d", r#"{"amount":1}"#]), (200, None));
-    assert_eq!(send_keyed_request("counter", &["-d", r#"{"amount":2}"#]), (409, Some(false)));
+    assert_eq!(send_keyed_request("counter", &["-d", r#"{"amount":2}"#]), (409, Some(true)));
     assert_eq!(send_keyed_request("counter", &["-d", "{"]), (400, Some(false)));
     assert_eq!(send_keyed_request("absent", &[]), (404, Some(true)));
     assert_eq!(send_keyed_request("counter", &["--oauth2-bearer", "wrong"]), (401, Some(true)));

@@ -222,7 +222,7 @@ async fn rollback_refuses_a_batch_that_is_still_in_flight() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rollback_includes_an_earlier_releases_batch_and_own_upgrades_beyond_the_progress() {
+async fn rollback_includes_own_upgrades_beyond_the_progress_and_names_others_in_the_batch() {
     let cluster = TestCluster::start(1);
     for index in 0..4 {
         cluster.run(&format!("deploy counter{index} counter_v1.wasm --label tier=a"));
@@ -232,14 +232,18 @@ async fn rollback_includes_an_earlier_releases_batch_and_own_upgrades_beyond_the
     let rollout: Rollout = serde_json::from_value(get_first_rollout(&cluster)).unwrap();
     let module = cluster.run("upload counter_v2.wasm").parse().ok();
     let operator = Operator::new(&cluster.connect().await);
-    // Only target 1 is in the next batch, so the upgrade of target 2 is another requester's.
+    // Only target 1 is in the next batch.
     for (index, key) in [(1, None), (2, None), (3, Some(rollout.get_upgrade_key()))] {
         let component = get_target(&cluster, index).parse().unwrap();
         let options = UpgradeOptions { expected_incarnation: Some(1), ..Default::default() };
         operator.upgrade_with_key(component, module, &NoArguments {}, options, key).await.unwrap();
     }
-    assert_contains(&cluster.run("rollout rollback 1 --allow-removed-methods"), "3 of 3");
-    assert_eq!(count_incarnations(&cluster), [(2, 1), (3, 3)]);
+    let output = cluster.execute("rollout rollback 1 --allow-removed-methods");
+    assert_contains(&String::from_utf8_lossy(&output.stdout), "2 of 2");
+    let notices = String::from_utf8_lossy(&output.stderr);
+    assert_contains(&notices, &format!("`vatwork rollback {}`", get_target(&cluster, 1)));
+    assert_eq!(notices.matches("Skipped component").count(), 1, "{notices}");
+    assert_eq!(count_incarnations(&cluster), [(2, 2), (3, 2)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

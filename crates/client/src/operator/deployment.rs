@@ -71,7 +71,7 @@ impl Operator {
         let name = identity.name;
         let shard = match options.placement {
             Placement::Shard(shard) => ShardId(shard),
-            Placement::Any => self.client.get_topology().choose_shard()?,
+            Placement::Any => self.choose_shard(identity.replaces).await?,
         };
         let reservation = loop {
             let expected_key = match self.resolve_name_state(identity).await? {
@@ -94,6 +94,9 @@ impl Operator {
                 break reservation;
             }
         };
+        if let Some(predecessor) = identity.replaces {
+            self.inherit_keys(predecessor, shard, &reservation.spawn_key).await?;
+        }
         let options = SpawnOptions { placement: Placement::Shard(shard.0), ..options };
         let spawn_key = Some(reservation.spawn_key.clone());
         let result = self.spawn_with_key(module, arguments, options, spawn_key).await;

@@ -119,7 +119,7 @@ impl Operator {
         }
     }
 
-    async fn has_shard(&self, shard: ShardId) -> Result<bool> {
+    pub(super) async fn has_shard(&self, shard: ShardId) -> Result<bool> {
         Ok(self.get_committed_cluster_map().await?.shards.contains_key(&shard))
     }
 

@@ -4,6 +4,7 @@ mod cluster;
 mod cluster_map;
 mod deployment;
 mod inspection;
+mod key_inheritance;
 mod lifecycle;
 mod sessions;
 mod shards;

@@ -2,13 +2,12 @@
 
 use axum::{Json, http::StatusCode, response::IntoResponse};
 use serde_json::json;
-use tokio::time::Instant;
 use vatwork_abi::Value;
 use vatwork_client::{Client, Error};
 use vatwork_types::{overload::Cause, request::RequestError, session::RequestOptions};
 
 use super::{
-    message::{ApiResult, Head, JsonText, build_invocation},
+    message::{ApiResult, Head, JsonText, RequestTimes, build_invocation},
     submitted_command::SubmittedCommand,
     targets::{KEY_RETENTION, Target, join_keyed_session},
 };
@@ -36,7 +35,7 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
         is_one_way: IS_ONE_WAY,
         key: context.idempotency_key.clone(),
         size,
-        arrival_time: context.arrival_time,
+        times: context.times,
     };
     // The component whose ended session may have saved the command, and the error that says so.
     let mut unknown_outcome = None;
@@ -102,7 +101,7 @@ struct Invocation<'a> {
     key: Option<String>,
     /// In bytes.
     size: u32,
-    arrival_time: Instant,
+    times: RequestTimes,
 }
 
 impl Invocation<'_> {
@@ -143,7 +142,8 @@ impl Invocation<'_> {
             is_sequential: true,
             is_target_cached,
             key_deadline: root.get_session().get_key_deadline(),
-            request_age_us: self.arrival_time.elapsed().as_micros() as u64,
+            request_age_us: self.times.get_age().as_micros() as u64,
+            submission_time_us: self.times.get_submission_time_us(),
             ..RequestOptions::default()
         };
         let pending =
@@ -158,7 +158,7 @@ impl Invocation<'_> {
         match error {
             Error::Refused(RequestError::NotFound { .. }) => true,
             Error::Refused(RequestError::UnknownSession { .. }) => {
-                self.key.is_some() && self.arrival_time.elapsed() < KEY_RETENTION / 2
+                self.key.is_some() && self.times.get_age() < KEY_RETENTION / 2
             }
             _ => false,
         }

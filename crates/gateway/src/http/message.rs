@@ -1,6 +1,6 @@
 //! Reads the parts of a request, and writes an outcome as a response.
 
-use std::{fmt::Display, sync::Arc};
+use std::{fmt::Display, sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -17,12 +17,14 @@ use vatwork_abi::{
     limits::MAX_IDENTIFIER_BYTES,
 };
 use vatwork_api::json::{JsonBody, JsonReason, JsonRejection, TranscodeError, parse_json};
+use vatwork_client::get_unix_time_us;
 use vatwork_types::{ComponentId, TraceId, session::Command};
 
 use super::{ApiError, error::render_error};
 use crate::{Gateway, arrival::ArrivalTime, authentication::Caller, local_client::LocalClient};
 
 pub(super) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+const FIRST_ATTEMPT_HEADER: HeaderName = HeaderName::from_static("vatwork-first-attempt");
 const TRACE_HEADER: HeaderName = HeaderName::from_static("vatwork-trace");
 
 pub(super) type ApiResult<T = Response> = Result<T, ApiError>;
@@ -34,8 +36,42 @@ pub(super) struct Context {
     pub gateway: Gateway,
     pub caller: Arc<Caller>,
     pub idempotency_key: Option<String>,
+    pub times: RequestTimes,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct RequestTimes {
     /// Precedes any pause of this process, or wait for an earlier request, during which it may have arrived.
-    pub arrival_time: Instant,
+    arrival_time: Instant,
+    /// How much earlier the caller has made its first attempt, by [`FIRST_ATTEMPT_HEADER`].
+    earlier_age: Duration,
+}
+
+impl RequestTimes {
+    fn new(arrival_time: Instant, header: Option<&HeaderValue>) -> ApiResult<Self> {
+        let times = Self { arrival_time, earlier_age: Duration::ZERO };
+        let Some(header) = header else { return Ok(times) };
+        // The upper bound, in 2286, refuses microseconds. The lower one, in 2001, refuses seconds.
+        let time_ms = (header.to_str().ok().and_then(|text| text.parse::<u64>().ok()))
+            .filter(|time_ms| time_ms.checked_ilog10() == Some(12))
+            .ok_or_else(|| {
+                ApiError::from_invalid_input(
+                    "Vatwork-First-Attempt must be a Unix time in milliseconds",
+                )
+            })?;
+        let age_us = times.get_submission_time_us().saturating_sub(time_ms * 1000);
+        Ok(Self { earlier_age: Duration::from_micros(age_us), ..times })
+    }
+
+    /// The time since the first attempt.
+    pub fn get_age(self) -> Duration {
+        self.earlier_age + self.arrival_time.elapsed()
+    }
+
+    /// The Unix time of the arrival.
+    pub fn get_submission_time_us(self) -> u64 {
+        get_unix_time_us().saturating_sub(self.arrival_time.elapsed().as_micros() as u64)
+    }
 }
 
 impl Context {
@@ -57,7 +93,8 @@ impl<P: DeserializeOwned + Send> FromRequestParts<Gateway> for Head<P> {
             Some(&ArrivalTime(time)) => time,
             None => gateway.0.stalls.estimate_arrival_time(Instant::now()),
         };
-        let context = Context { gateway: gateway.clone(), caller, idempotency_key, arrival_time };
+        let times = RequestTimes::new(arrival_time, parts.headers.get(FIRST_ATTEMPT_HEADER))?;
+        let context = Context { gateway: gateway.clone(), caller, idempotency_key, times };
         Ok(Self(context, parameters))
     }
 }
@@ -70,7 +107,7 @@ fn check_head(parts: &Parts) -> ApiResult<()> {
             "unknown query parameter {name:.128}; arguments belong in the JSON body"
         )));
     }
-    for name in [AUTHORIZATION, IDEMPOTENCY_KEY] {
+    for name in [AUTHORIZATION, IDEMPOTENCY_KEY, FIRST_ATTEMPT_HEADER] {
         if parts.headers.get_all(&name).iter().count() > 1 {
             return Err(ApiError::from_invalid_input(format!("duplicate header {name}")));
         }

@@ -12,7 +12,9 @@ use vatwork_client::{Client, Error, FIRST_KERNEL_SHARD, generate_single_use_key,
 use vatwork_types::{
     SessionId, TraceId,
     request::{RequestBody, RequestError, Response, ShardRequest},
-    session::{Command, CommandId, MIN_EXPIRY_RETENTION, RequestOptions, SessionOperation},
+    session::{
+        Command, CommandId, MIN_EXPIRY_RETENTION, OpenOptions, RequestOptions, SessionOperation,
+    },
 };
 
 use super::{
@@ -51,6 +53,10 @@ pub(super) async fn open_session(Head(context, ()): Head<()>, body: JsonText) ->
         idle_timeout_s,
         sheds_load: true,
         process: Default::default(),
+        options: OpenOptions {
+            submission_time_us: context.times.get_submission_time_us(),
+            ..OpenOptions::default()
+        },
     };
     let request = ClientRequest::Routed(RequestBody::Shard(shard, request));
     match client.send_request(request).await.map_err(ApiError::from_submission_error)? {
@@ -122,8 +128,7 @@ pub(super) async fn release_reference(
 }
 
 async fn submit_command(mut context: Context, session: SessionId, command: Command) -> ApiResult {
-    let (arrival_time, reads_ended_keys) =
-        (context.arrival_time, context.idempotency_key.is_some());
+    let (times, reads_ended_keys) = (context.times, context.idempotency_key.is_some());
     let is_cancellable = context.idempotency_key.is_none()
         && matches!(command, Command::Watch { .. } | Command::Monitor { .. });
     let id = CommandId::Key(context.idempotency_key.take().unwrap_or_else(generate_single_use_key));
@@ -135,14 +140,15 @@ async fn submit_command(mut context: Context, session: SessionId, command: Comma
         Err(Error::Refused(RequestError::UnknownSession { .. })) if reads_ended_keys => 0,
         // The idle timeout may have been raised after the shard forgot the key's expiry. A deadline
         // in the past keeps the command from running again.
-        Ok(_) if reads_ended_keys && arrival_time.elapsed() >= MIN_EXPIRY_RETENTION => 1,
+        Ok(_) if reads_ended_keys && times.get_age() >= MIN_EXPIRY_RETENTION => 1,
         result => result?,
     };
     let options = RequestOptions {
         is_sequential: true,
         key_deadline,
         // Nobody can have used a single-use key before.
-        request_age_us: u64::from(reads_ended_keys) * arrival_time.elapsed().as_micros() as u64,
+        request_age_us: u64::from(reads_ended_keys) * times.get_age().as_micros() as u64,
+        submission_time_us: times.get_submission_time_us(),
         reads_ended_keys,
         ..RequestOptions::default()
     };

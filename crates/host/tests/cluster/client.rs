@@ -43,6 +43,7 @@ impl Session {
             key: cluster.random.random::<u64>().to_string(),
             idle_timeout_s: 3600,
             process: Default::default(),
+            options: Default::default(),
         };
         match cluster.execute_request(node, OPERATOR, RequestBody::Shard(shard, request)) {
             Response::SessionOpened { session, .. } => Self { node, id: session, last_sequence: 0 },

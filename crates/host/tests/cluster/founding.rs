@@ -48,6 +48,7 @@ fn cluster_that_is_installed_again_issues_other_names() {
             idle_timeout_s: 60,
             sheds_load: false,
             process: Default::default(),
+            options: Default::default(),
         };
         cluster.execute_request(NodeId(1), OPERATOR, RequestBody::Shard(ShardId(1), request))
     };

@@ -126,8 +126,13 @@ fn a_request_for_a_shard_without_a_kernel_is_refused() {
 fn an_import_from_a_shard_that_does_not_exist_is_refused() {
     let mut cluster = start_cluster(3);
     let (key, process) = ("key".to_owned(), Default::default());
-    let request =
-        ShardRequest::OpenSession { key, idle_timeout_s: 600, sheds_load: false, process };
+    let request = ShardRequest::OpenSession {
+        key,
+        idle_timeout_s: 600,
+        sheds_load: false,
+        process,
+        options: Default::default(),
+    };
     let response =
         cluster.execute_request(NodeId(2), OPERATOR, RequestBody::Shard(ShardId(1), request));
     let Response::SessionOpened { session, .. } = response else { panic!("response={response:?}") };

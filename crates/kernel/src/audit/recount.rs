@@ -16,7 +16,7 @@ use super::{
 use crate::{
     channels::frame::{Item, decode_items},
     identity::{HolderId, Identity, Message, PromiseId, Sender, iter_outcome_slots},
-    names::{DURABLE, get_lifetime, has_ended, is_root},
+    names::{DURABLE, derive_session_name, get_lifetime, has_ended, is_root},
     references::bodies::StoredBody,
     storage::{Key, KeyRange, decode, encode, rows::*, schema::*},
 };
@@ -276,6 +276,7 @@ impl<'a> ShardAuditor<'a> {
         if let Referent::Import(identity) = entry.referent
             && self.get_live_incarnation(holder).is_some()
             && self.read_row(self.shard, ImportNameKey(identity, holder)) != Some(name)
+            && !(holder.is_session && name != derive_session_name(self.shard, holder, identity))
         {
             let node = Node::Entry(self.get_sender(holder), name);
             self.mismatches.push(format!("{node} has no reverse entry"));
@@ -409,7 +410,7 @@ impl<'a> ShardAuditor<'a> {
     fn count_item(&mut self, peer: ShardId, item: Item) {
         item.iter_slots().for_each(|identity| self.add_root(*identity));
         match item {
-            Item::Message(message) | Item::Spawn(message, _) => {
+            Item::Message(message) | Item::KeyedMessage(message, _) | Item::Spawn(message, _) => {
                 message.reply.into_iter().for_each(|reply| self.graph.add_resolver(reply.promise));
             }
             Item::Settle(promise, Ok(value))

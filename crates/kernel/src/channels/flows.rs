@@ -141,7 +141,9 @@ impl Kernel {
     pub(crate) fn send_item(&mut self, peer: ShardId, item: Item) {
         let sender = self.channels.producer;
         let flow = match &item {
-            Item::Message(message) | Item::Spawn(message, _) => Flow::from_message(peer, message),
+            Item::Message(message) | Item::KeyedMessage(message, _) | Item::Spawn(message, _) => {
+                Flow::from_message(peer, message)
+            }
             Item::Settle(..) => Flow {
                 sender: self.get_local_decider(),
                 peer,

@@ -71,6 +71,10 @@ pub enum Item {
     ProbesLost,
     /// Stands for a [trailer](super::trailers) in a flow queue, and never enters a channel.
     TrailerMarker(PromiseId),
+    /// A session's message with an [idempotency key](crate::keys).
+    KeyedMessage(Box<Message>, Box<crate::keys::KeyClaim>),
+    /// The `KeyedMessage` with this reply was not queued.
+    KeyRefusal(PromiseId, crate::keys::KeyRefusal),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -82,7 +86,9 @@ pub enum Confirmation {
 impl Item {
     pub fn get_message(&self) -> Option<&Message> {
         match self {
-            Self::Message(message) | Self::Spawn(message, _) => Some(message),
+            Self::Message(message) | Self::KeyedMessage(message, _) | Self::Spawn(message, _) => {
+                Some(message)
+            }
             _ => None,
         }
     }
@@ -114,7 +120,7 @@ impl Item {
     /// not among them: see [`Self::iter_bodies`].
     pub fn iter_slots(&self) -> impl Iterator<Item = &Identity> {
         let (arguments, outcome) = match self {
-            Self::Message(message) | Self::Spawn(message, _) => {
+            Self::Message(message) | Self::KeyedMessage(message, _) | Self::Spawn(message, _) => {
                 (&message.arguments.slots[..], None)
             }
             Self::Settle(_, outcome) => (&[][..], Some(outcome)),

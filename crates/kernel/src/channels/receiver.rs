@@ -137,6 +137,12 @@ impl Kernel {
                 self.inline_service_arguments(&mut message);
                 self.receive_message(message);
             }
+            Item::KeyedMessage(mut message, claim) => {
+                self.retain_identity(&message.target);
+                self.inline_service_arguments(&mut message);
+                self.receive_keyed_message(message, *claim);
+            }
+            Item::KeyRefusal(promise, refusal) => self.refuse_keyed_command(promise, refusal),
             Item::Spawn(mut request, ancestry) => {
                 self.inline_service_arguments(&mut request);
                 self.begin_spawn(request, Some(*ancestry));

@@ -52,6 +52,15 @@ impl Kernel {
         item.iter_slots().try_for_each(|slot| self.validate_identity(*slot))?;
         match item {
             Item::Message(message) => self.validate_received_message(message),
+            Item::KeyedMessage(message, _) => {
+                let is_valid = message.target != Identity::Spawner
+                    && message.reply.is_some_and(|reply| reply.promise.shard == peer);
+                require_condition(is_valid, || {
+                    "a keyed message lacks a target or a reply".to_owned()
+                })?;
+                self.validate_received_message(message)
+            }
+            Item::KeyRefusal(promise, _) => self.validate_resolvable(*promise),
             Item::Spawn(request, ancestry) => {
                 let is_valid = request.target == Identity::Spawner && ancestry.is_valid();
                 require_condition(is_valid, || format!("{ancestry:?} belongs to no valid spawn"))?;
@@ -196,7 +205,9 @@ impl Kernel {
             self.send_item(peer, Item::Decrement(*slot));
         }
         match item {
-            Item::Message(mut message) | Item::Spawn(mut message, _) => {
+            Item::Message(mut message)
+            | Item::KeyedMessage(mut message, _)
+            | Item::Spawn(mut message, _) => {
                 if has_valid_bodies {
                     self.store.inline_body(&mut message.arguments);
                 }

@@ -70,10 +70,18 @@ impl Kernel {
         {
             self.report_message_location(&mut message, Location::HeldIn(shard));
         }
-        match shard {
-            Ok(shard) if shard == self.shard => self.receive_message(message),
-            Ok(shard) => self.send_remote_message(shard, message),
-            Err(rejection) => self.return_to_sender(message, rejection),
+        // A spawn has a key of its own.
+        let claim = self.take_claim(&message).filter(|_| message.target != Identity::Spawner);
+        match (shard, claim) {
+            (Ok(shard), None) if shard == self.shard => self.receive_message(message),
+            (Ok(shard), None) => self.send_remote_message(shard, message),
+            (Ok(shard), Some(claim)) if shard == self.shard => {
+                self.receive_keyed_message(message, claim)
+            }
+            (Ok(shard), Some(claim)) => {
+                self.send_item(shard, Item::KeyedMessage(message, Box::new(claim)))
+            }
+            (Err(rejection), _) => self.return_to_sender(message, rejection),
         }
     }
 
@@ -116,6 +124,7 @@ impl Kernel {
         message: Box<Message>,
         rejection: Rejection<Identity>,
     ) {
+        self.take_claim(&message);
         let component = self.find_local_component(message.sender).unwrap_or(HolderId::KERNEL);
         self.reject_message(component, message, rejection);
     }

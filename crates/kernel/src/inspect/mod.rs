@@ -53,6 +53,9 @@ impl Kernel {
             Query::KeyStatus { session_key, key } => {
                 Report::KeyStatus(self.get_key_status(principal, &session_key, key))
             }
+            Query::UsedKeys { component, after } => {
+                Report::UsedKeys(self.read_key_page(component, after))
+            }
             Query::IsAllocated { component } => Report::IsAllocated(
                 self.require_component(component).is_ok() || self.is_lost_component(component),
             ),

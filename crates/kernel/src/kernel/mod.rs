@@ -174,6 +174,7 @@ impl Kernel {
 
     fn resume_work(&mut self) {
         self.propose_epoch();
+        self.store.load_table::<crate::storage::schema::UnsentClaimKey>();
         self.store.load_table::<ChargeKey>();
         self.store.load_table::<OrderingSwitchKey>();
         self.store.load_table::<FailedWatcherKey>();

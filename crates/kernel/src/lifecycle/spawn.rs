@@ -21,7 +21,7 @@ use crate::{
     identity::{HolderId, Identity, Message},
     storage::{
         rows::{Component, Event, Lane, Status},
-        schema::{ComponentKey, KeyedSpawnKey, TreeMemberKey},
+        schema::{ComponentKey, KeyScopeKey, KeyedSpawnKey, TreeMemberKey},
     },
     transaction::check_limit,
     trees::Ancestry,
@@ -104,6 +104,7 @@ impl Kernel {
         };
         let component = self.names.allocate_holder(false);
         if let Some(key) = arguments.key {
+            self.assign_key_scope(&key, Some(component));
             self.store.insert(KeyedSpawnKey(key), Some(component));
         }
         let row = Component::new(Status::Spawning, arguments.module, arguments.labels);
@@ -135,6 +136,7 @@ impl Kernel {
     pub(super) fn release_spawn_key(&mut self, component: HolderId) {
         let request = self.store.peek_message(component, Lane::Admin);
         if let Ok(SpawnArguments { key: Some(key), .. }) = decode_arguments(request) {
+            self.store.remove(KeyScopeKey(component));
             self.store.delete(KeyedSpawnKey(key));
         }
     }
@@ -160,6 +162,7 @@ impl Kernel {
         }
         let KeyArguments { key } = decode_arguments(request)?;
         check_request_key(Some(&key))?;
+        self.assign_key_scope(&key, None);
         let component = *self.store.get_slot(KeyedSpawnKey(key)).get_or_insert(None);
         Ok(match component {
             None => SpawnStatus::Cancelled,

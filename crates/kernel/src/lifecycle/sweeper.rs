@@ -302,7 +302,7 @@ impl Kernel {
                         }
                         Referent::Import(identity) => {
                             kernel.store.delete(key.clone());
-                            kernel.release_import(holder, identity);
+                            kernel.release_import(holder, key.1, identity);
                         }
                         _ => {}
                     }

@@ -12,7 +12,7 @@ use vatwork_abi::{
     services::{self, ServiceError, Spawned, UpgradeArguments, UpgradeOptions, UpgradeReport},
 };
 use vatwork_layouts::{compatibility::Verdict, records::Modules};
-use vatwork_types::{MonotonicTime, engine::GuestModule, inspect::UpgradeRecord};
+use vatwork_types::{MonotonicTime, engine::GuestModule};
 
 use super::{
     admin::{create_index_slot, decode_arguments, encode_result, get_slot_indexes},
@@ -50,10 +50,7 @@ fn find_upgrade_key(request: &Message) -> Option<String> {
     if request.method != services::UPGRADE {
         return None;
     }
-    let UpgradeArguments { key, options, .. } = decode_arguments(request).ok()?;
-    // The rollouts of releases 0.1 and 0.2 send such requests.
-    let may_be_rollout = request.sender.holder.is_session && options.expected_incarnation.is_some();
-    key.or_else(|| may_be_rollout.then(|| UpgradeRecord::UNKNOWN_KEY.to_owned()))
+    decode_arguments::<UpgradeArguments>(request).ok()?.key
 }
 
 impl Kernel {

@@ -62,7 +62,7 @@ impl Kernel {
             }
             Referent::Import(identity) => {
                 self.store.get_usage_mut(holder).live.imports -= 1;
-                self.release_import(holder, identity);
+                self.release_import(holder, name, identity);
             }
             Referent::Resolver(held) => {
                 self.store.get_usage_mut(holder).live.adjust_resolver_count(held.is_durable, -1);

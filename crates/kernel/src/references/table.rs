@@ -9,7 +9,8 @@ use crate::{
     storage::{
         rows::{Entry, Garbage, RecordRole, Referent, SchemaIndex, adjust_count},
         schema::{
-            EntryKey, FreedRootKindKey, ImportNameKey, RepeatedImportKey, SharedImportKey, UsageKey,
+            EntryKey, FreedRootKindKey, ImportNameKey, RepeatedImportKey, ReplacedNameKey,
+            SharedImportKey, UsageKey,
         },
     },
 };
@@ -118,11 +119,16 @@ impl Kernel {
     }
 
     /// Releases what a removed import entry held.
-    pub(crate) fn release_import(&mut self, holder: HolderId, identity: Identity) {
-        self.store.delete(ImportNameKey(identity, holder));
-        if holder.is_session {
+    pub(crate) fn release_import(&mut self, holder: HolderId, name: LocalName, identity: Identity) {
+        let reverse_key = ImportNameKey(identity, holder);
+        if !holder.is_session {
+            self.store.delete(reverse_key);
+        } else if self.store.get(reverse_key.clone()) == Some(&name) {
+            self.store.delete(reverse_key);
             self.store.remove(SharedImportKey(holder, identity));
             self.store.remove(RepeatedImportKey(holder, identity));
+        } else {
+            self.store.delete(ReplacedNameKey(holder, identity));
         }
         self.release_identity(&identity);
     }

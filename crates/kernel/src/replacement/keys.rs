@@ -1,7 +1,7 @@
 //! Carries the stale replica's idempotency keys into its replacement.
 //!
-//! A session can call components of any shard, so a forgotten key would run a call again on an intact
-//! one. Each session that can be opened again stays as an ended one, with nothing but its keys.
+//! Each session that can be opened again stays as an ended one, with nothing but its keyed results.
+//! The [used keys](crate::keys) of the lost components stay too, for the next deployments of their names.
 //!
 //! The [tables](SESSION_TABLES) are edited in place, and editing them again changes nothing. So an
 //! interrupted replacement loses no key.
@@ -19,11 +19,12 @@ use crate::{
     audit::{read_row, visit_rows},
     identity::{HolderId, map_outcome},
     quota::get_excess_result_bytes,
+    session::claims::find_repeatable_key,
     storage::{Key, encode, rows::*, schema::*},
 };
 
 /// The tags of the tables that a replacement edits instead of deleting, in ascending order.
-pub const SESSION_TABLES: [u8; 11] = [
+pub const SESSION_TABLES: [u8; 14] = [
     AlarmKey::TAG,
     SessionKey::TAG,
     SessionIndexKey::TAG,
@@ -35,6 +36,9 @@ pub const SESSION_TABLES: [u8; 11] = [
     ExpiredKey::TAG,
     MinExpiryTimeKey::TAG,
     SessionOpenersKey::TAG,
+    UsedKeyKey::TAG,
+    KeyScopeKey::TAG,
+    KeyHorizonKey::TAG,
 ];
 const _: () = {
     let mut index = 1;
@@ -59,7 +63,7 @@ pub struct ResultTotals {
 }
 
 fn is_repeatable(id: &CommandId) -> bool {
-    matches!(id, CommandId::Key(key) if !key.starts_with(SINGLE_USE_KEY_PREFIX))
+    find_repeatable_key(id).is_some()
 }
 
 impl RetainedKeys {
@@ -67,16 +71,22 @@ impl RetainedKeys {
         let mut keys = Self::default();
         keys.edit_results(stale_replica, service_time_us);
         keys.edit_sessions(stale_replica);
-        keys.retain_rows(stale_replica, |SessionIndexKey(..), session| Some(session));
-        keys.retain_rows(stale_replica, |ClientSessionKey(..), session| Some(session));
-        keys.retain_rows(stale_replica, |SessionAliasKey(_), session| Some(session));
-        keys.retain_rows(stale_replica, |EndedAliasesKey(session), _| Some(session));
-        keys.retain_rows(stale_replica, |ExpiredKey(session, _), _| Some(session));
-        keys.retain_rows(stale_replica, |MinExpiryTimeKey(session), _| Some(session));
-        keys.retain_rows(stale_replica, |SessionOpenersKey(session), _| Some(session));
-        keys.retain_rows(stale_replica, |AlarmKey(_, _, session, _), alarm| match alarm {
-            Alarm::ExpireResult(id) if !is_repeatable(&id) => None,
-            _ => Some(session),
+        keys.retain_rows(stale_replica, |SessionIndexKey(..), session| session);
+        keys.retain_rows(stale_replica, |ClientSessionKey(..), session| session);
+        keys.retain_rows(stale_replica, |SessionAliasKey(_), session| session);
+        keys.retain_rows(stale_replica, |EndedAliasesKey(session), _| session);
+        keys.retain_rows(stale_replica, |ExpiredKey(session, _), _| session);
+        keys.retain_rows(stale_replica, |MinExpiryTimeKey(session), _| session);
+        keys.retain_rows(stale_replica, |SessionOpenersKey(session), _| session);
+        visit_rows(stale_replica, |key @ AlarmKey(_, _, session, _), alarm| {
+            let is_retained = match alarm {
+                Alarm::RemoveUsedKey(..) => true,
+                Alarm::ExpireResult(id) if !is_repeatable(&id) => false,
+                _ => keys.sessions.contains_key(&session),
+            };
+            if !is_retained {
+                keys.edit_row(key, None);
+            }
         });
         keys
     }
@@ -89,10 +99,10 @@ impl RetainedKeys {
     fn retain_rows<K: Key>(
         &mut self,
         reader: &dyn StateReader,
-        get_session: impl Fn(K, K::Row) -> Option<HolderId>,
+        get_session: impl Fn(K, K::Row) -> HolderId,
     ) {
         visit_rows(reader, |key: K, row| {
-            if get_session(key.clone(), row).is_none_or(|id| !self.sessions.contains_key(&id)) {
+            if !self.sessions.contains_key(&get_session(key.clone(), row)) {
                 self.edit_row(key, None);
             }
         });

@@ -123,7 +123,10 @@ impl Losses {
             self.add_message(*message, "waiting for its target promise");
         });
         visit_rows(reader, |FlowItemKey(..), item| {
-            if let Item::Message(message) | Item::Spawn(message, _) = item {
+            if let Item::Message(message)
+            | Item::KeyedMessage(message, _)
+            | Item::Spawn(message, _) = item
+            {
                 self.add_message(*message, "in its sender's flow queue");
             }
         });
@@ -136,7 +139,10 @@ impl Losses {
                 return;
             }
             for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
-                if let Item::Message(message) | Item::Spawn(message, _) = item {
+                if let Item::Message(message)
+                | Item::KeyedMessage(message, _)
+                | Item::Spawn(message, _) = item
+                {
                     self.add_message(*message, "in its sender's outbox");
                 }
             }

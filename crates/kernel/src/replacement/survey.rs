@@ -202,7 +202,12 @@ impl Survey {
         item: Item,
         reader: &dyn StateReader,
     ) {
-        let (Item::Message(mut message) | Item::Spawn(mut message, _)) = item else { return };
+        let (Item::Message(mut message)
+        | Item::KeyedMessage(mut message, _)
+        | Item::Spawn(mut message, _)) = item
+        else {
+            return;
+        };
         if message.is_one_way() {
             inline_body(&mut message.arguments, |key| read_row(reader, key));
         }

@@ -1,8 +1,9 @@
 //! A client's `Close`, which frees everything but the idempotency keys.
 
 use serde::{Deserialize, Serialize};
-use vatwork_types::session::{CommandId, SINGLE_USE_KEY_PREFIX};
+use vatwork_types::session::SINGLE_USE_KEY_PREFIX;
 
+use super::claims::find_repeatable_key;
 use crate::{
     Kernel,
     identity::HolderId,
@@ -44,7 +45,7 @@ impl Kernel {
         let Some(mut row) = self.store.remove(ClosingSessionKey(session)) else { return false };
         let results = self.store.scan_bounded_page(&mut row.results, PAGE_ROW_COUNT);
         for (ResultKey(_, id), _) in results {
-            if !matches!(&id, CommandId::Key(key) if !key.starts_with(SINGLE_USE_KEY_PREFIX)) {
+            if find_repeatable_key(&id).is_none() {
                 self.discard_result(session, id);
             }
         }

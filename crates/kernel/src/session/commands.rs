@@ -12,13 +12,14 @@ use vatwork_abi::{
 use vatwork_types::{
     TraceId,
     overload::{Cause, Overload},
-    request::{Principal, ReplyAddress, RequestError},
-    session::{Command, CommandId, RequestOptions, TargetOverload, is_sessionless_key},
+    request::{Principal, RequestError},
+    session::{Command, CommandId, RequestOptions, TargetOverload},
 };
 
 use self::fingerprint::is_same_command;
 use super::{
-    RequestContext, create_invalid_error, quota::QuotaVerdict, results::create_stale_target_error,
+    RequestContext, claims::find_repeatable_key, create_invalid_error, quota::QuotaVerdict,
+    results::create_stale_target_error,
 };
 use crate::{
     Kernel,
@@ -108,9 +109,13 @@ impl Kernel {
         }
         self.discard_earlier_refusal(session, &id, fingerprint);
         self.check_key_expiry(session, &id, fingerprint, options)?;
-        if self.is_resend(reply_to, session, &id, options.predecessor, fingerprint)? {
+        if self.is_resend(session, &id, options.predecessor, fingerprint)? {
             return self.repeat_result(reply_to, session, id);
         }
+        let key = find_repeatable_key(&id);
+        // The receipt lets the target's shard refuse a one-way message.
+        let options =
+            RequestOptions { needs_receipt: options.needs_receipt || key.is_some(), ..options };
         let action = match is_stale {
             true => Action::Refuse(CommandState::StaleTarget),
             false => self
@@ -118,10 +123,13 @@ impl Kernel {
                 .and_then(|action| action.check_authority(principal).map(|()| action))
                 .unwrap_or_else(|message| Action::Refuse(CommandState::Invalid(message))),
         };
-        let action = self.apply_quotas(reply_to, session, &id, action)?;
+        let action = self.apply_quotas(session, &id, action)?;
         let action =
             self.apply_admission(context, session, &id, options.target_overload, action)?;
-        self.consume_command_id(reply_to, session, &id);
+        if let Some((key, message)) = key.zip(action.get_message()) {
+            self.claim_message_key(message, key, options.submission_time_us)?;
+        }
+        self.consume_command_id(session, &id);
         let row = self.get_session_mut(session);
         row.result_count += 1;
         let result_count = row.result_count;
@@ -150,10 +158,9 @@ impl Kernel {
         Ok(())
     }
 
-    fn consume_command_id(&mut self, source: ReplyAddress, session: HolderId, id: &CommandId) {
+    fn consume_command_id(&mut self, session: HolderId, id: &CommandId) {
         if let CommandId::Sequence(sequence) = id {
             self.consume_sequence(session, *sequence);
-            self.sessions.get_activity(session).writers.record_admission(source);
         }
     }
 
@@ -171,7 +178,6 @@ impl Kernel {
 
     fn is_resend(
         &mut self,
-        source: ReplyAddress,
         session: HolderId,
         id: &CommandId,
         predecessor: Option<u64>,
@@ -191,15 +197,7 @@ impl Kernel {
         match (self.store.get(ResultKey(session, id.clone())).map(|row| row.fingerprint), id) {
             (Some(stored), _) if is_same_command(id, stored, fingerprint) => Ok(true),
             (Some(_), CommandId::Sequence(sequence)) => {
-                self.sessions.get_activity(session).writers.record_conflict(source);
                 let message = format!("sequence={sequence} was used for a different command");
-                Err(RequestError::Conflict { message })
-            }
-            // Such a session has one target, and no references in its arguments.
-            (Some(_), CommandId::Key(key))
-                if is_sessionless_key(&self.get_session(session).key) =>
-            {
-                let message = format!("idempotency key={key:?} was used for a different command");
                 Err(RequestError::Conflict { message })
             }
             (Some(_), CommandId::Key(key)) => Err(RequestError::from_ambiguous_key(key)),
@@ -212,7 +210,6 @@ impl Kernel {
     /// a numbered command gets `NoStoredResult`, as after a discard.
     fn apply_quotas(
         &mut self,
-        source: ReplyAddress,
         session: HolderId,
         id: &CommandId,
         mut action: Action,
@@ -238,7 +235,7 @@ impl Kernel {
         match self.judge_command(session, id) {
             QuotaVerdict::Admit => Ok(action),
             QuotaVerdict::RefuseUnstored(message) => {
-                self.consume_command_id(source, session, id);
+                self.consume_command_id(session, id);
                 Err(create_invalid_error(message))
             }
             QuotaVerdict::Refuse(message) => Ok(Action::Refuse(CommandState::Invalid(message))),
@@ -297,7 +294,7 @@ impl Kernel {
         expected: &[NameKind],
     ) -> Result<Identity, String> {
         check_name_kind(name, expected)?;
-        self.get_held_identity(session, name)
+        self.resolve_command_name(session, name)
     }
 
     fn validate_command(
@@ -352,16 +349,19 @@ impl Kernel {
         message.reply = Some(Resolver::new(promise, message.sender.holder, role));
     }
 
-    fn create_send(&mut self, mut message: Box<Message>, options: RequestOptions) -> Action {
-        let RequestOptions { is_sequential, needs_receipt, .. } = options;
-        // A promise can lead to another shard, or have earlier messages to forward first.
-        let has_transit = match message.target {
+    /// A promise can lead to another shard, or have earlier messages to forward first.
+    pub(super) fn has_transit(&self, message: &Message) -> bool {
+        match message.target {
             Identity::Promise(_) => true,
             target => {
                 target.get_component().is_some_and(|owner| self.find_local_holder(owner).is_none())
             }
-        };
-        if has_transit && (is_sequential || needs_receipt) {
+        }
+    }
+
+    fn create_send(&mut self, mut message: Box<Message>, options: RequestOptions) -> Action {
+        let RequestOptions { is_sequential, needs_receipt, .. } = options;
+        if (is_sequential || needs_receipt) && self.has_transit(&message) {
             let role =
                 if is_sequential { ResolverRole::Receipt } else { ResolverRole::PlainReceipt };
             self.attach_reply(&mut message, role);
@@ -385,7 +385,7 @@ impl Kernel {
         check_value_size(&arguments)?;
         let target =
             self.get_identity_of_kind(session, target, &[NameKind::Object, NameKind::Promise])?;
-        let arguments = arguments.try_map_slots(|name| self.get_held_identity(session, name))?;
+        let arguments = arguments.try_map_slots(|name| self.resolve_command_name(session, name))?;
         if let Identity::Promise(promise) = target {
             self.check_promise_queue(promise)?;
         }

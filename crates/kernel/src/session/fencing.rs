@@ -2,78 +2,41 @@
 //! See `journal/design/session-fencing.md`.
 
 use vatwork_types::{
-    NodeId, ProcessId,
-    request::{ReplyAddress, RequestError, Response},
-    session::{MAX_TAKEOVER_SEQUENCE, SessionOperation, TAKEOVER_SEQUENCE_GAP},
+    ProcessId,
+    request::{RequestError, Response},
+    session::{
+        MAX_TAKEOVER_SEQUENCE, RequestOptions, SINGLE_USE_KEY_PREFIX, SessionOperation,
+        TAKEOVER_SEQUENCE_GAP,
+    },
 };
 
 use super::create_invalid_error;
-use crate::{Kernel, identity::HolderId, transaction::check_limit};
-
-const MAX_FENCED_CONNECTION_COUNT: usize = 16;
-
-type Connection = (NodeId, u64);
-
-fn get_connection(address: ReplyAddress) -> Connection {
-    (address.node, address.connection_id)
-}
-
-/// Tells apart processes that send no [`ProcessId`]. Different commands under one sequence number
-/// from two connections prove that there are two, and the later one has a gap in its commands.
-#[derive(Default)]
-pub struct Writers {
-    /// The source of the last numbered command that was admitted.
-    last_connection: Option<Connection>,
-    fenced_connections: Vec<Connection>,
-}
-
-impl Writers {
-    pub fn record_admission(&mut self, source: ReplyAddress) {
-        self.last_connection = Some(get_connection(source));
-    }
-
-    pub fn record_conflict(&mut self, source: ReplyAddress) {
-        if self.last_connection != Some(get_connection(source)) {
-            self.fenced_connections.insert(0, get_connection(source));
-            self.fenced_connections.truncate(MAX_FENCED_CONNECTION_COUNT);
-        }
-    }
-
-    pub fn readmit_connection(&mut self, source: ReplyAddress) {
-        self.fenced_connections.retain(|connection| *connection != get_connection(source));
-    }
-}
+use crate::{
+    Kernel, identity::HolderId, storage::schema::AutomaticCleanupKey, transaction::check_limit,
+};
 
 impl Kernel {
+    /// A request without a `process` can come from any of the session's processes.
     pub(super) fn check_fence(
         &mut self,
         session: HolderId,
-        source: ReplyAddress,
         process: ProcessId,
         operation: &SessionOperation,
     ) -> Result<(), RequestError> {
-        let is_owner = self.get_session_details(session).owner == process;
-        if process != ProcessId::default() {
-            return match is_owner || matches!(operation, SessionOperation::TakeOver { .. }) {
-                true => Ok(()),
-                false => Err(RequestError::SessionFenced { session: self.get_session_id(session) }),
-            };
+        let is_exempt = match process == ProcessId::default() {
+            true => !operation.requires_owner(),
+            false => matches!(operation, SessionOperation::TakeOver { .. }),
+        };
+        match is_exempt || self.get_session_details(session).owner == process {
+            true => Ok(()),
+            false => Err(RequestError::SessionFenced { session: self.get_session_id(session) }),
         }
-        let fenced_connections = &self.sessions.get_activity(session).writers.fenced_connections;
-        if !operation.requires_owner()
-            || (is_owner && !fenced_connections.contains(&get_connection(source)))
-        {
-            return Ok(());
-        }
-        // A client that sends no `process` may not know `SessionFenced`.
-        let error = RequestError::SessionFenced { session: self.get_session_id(session) };
-        Err(RequestError::Conflict { message: error.to_string() })
     }
 
     pub(super) fn take_over_session(
         &mut self,
         session: HolderId,
-        process: ProcessId,
+        RequestOptions { process, has_automatic_cleanup, .. }: RequestOptions,
         previous_owner: ProcessId,
         skips_sequences: bool,
     ) -> Result<Response, RequestError> {
@@ -88,7 +51,23 @@ impl Kernel {
             self.get_session_details_mut(session).owner = process;
             self.close_sequence_gaps(session);
             self.get_session_mut(session).next_sequence = next_sequence;
+            let first_sequence = self.store.remove(AutomaticCleanupKey(session));
+            if let Some(first_sequence) = first_sequence.filter(|_| has_automatic_cleanup) {
+                self.queue_discard(session, first_sequence..next_sequence);
+            }
+            self.set_automatic_cleanup(session, has_automatic_cleanup);
         }
         Ok(self.describe_session(session))
+    }
+
+    /// Records whether a takeover can free the results of the owner's further commands. Only its key
+    /// lets a process with automatic cleanup take over a session.
+    pub(super) fn set_automatic_cleanup(&mut self, session: HolderId, is_automatic: bool) {
+        if is_automatic && !self.get_session(session).key.starts_with(SINGLE_USE_KEY_PREFIX) {
+            let sequence_end = self.get_sequence_end(session);
+            self.store.get_slot(AutomaticCleanupKey(session)).get_or_insert(sequence_end);
+        } else {
+            self.store.remove(AutomaticCleanupKey(session));
+        }
     }
 }

@@ -11,7 +11,7 @@ use vatwork_types::{
     ClientId, ProcessId, SessionId,
     overload::Cause,
     request::{Principal, RequestError, Response},
-    session::{CommandId, SINGLE_USE_KEY_PREFIX, is_sessionless_key},
+    session::{CommandId, OpenOptions, SINGLE_USE_KEY_PREFIX, is_sessionless_key},
 };
 
 use super::{RequestContext, create_invalid_error};
@@ -23,9 +23,9 @@ use crate::{
         KeyRange,
         rows::{Alarm, CommandResult, CommandState, Session, SessionDetails, Usage},
         schema::{
-            ClientSessionKey, ClosingSessionKey, EndedAliasesKey, ExpiredKey, MinExpiryTimeKey,
-            ResultKey, SessionAliasKey, SessionDetailsKey, SessionIndexKey, SessionKey,
-            SessionOpenersKey, UsageKey,
+            AutomaticCleanupKey, ClientSessionKey, ClosingSessionKey, EndedAliasesKey, ExpiredKey,
+            ForcedCloseKey, MinExpiryTimeKey, ResultKey, SessionAliasKey, SessionDetailsKey,
+            SessionIndexKey, SessionKey, SessionOpenersKey, UsageKey,
         },
     },
     transaction::check_limit,
@@ -48,9 +48,10 @@ pub struct SessionSettings {
 impl Kernel {
     pub(super) fn open_session(
         &mut self,
-        RequestContext { principal, reply_to, .. }: RequestContext,
+        RequestContext { principal, .. }: RequestContext,
         process: ProcessId,
         settings: SessionSettings,
+        options: OpenOptions,
     ) -> Result<Response, RequestError> {
         check_limit("session_key_bytes", settings.key.len(), MAX_KEY_BYTES)
             .map_err(create_invalid_error)?;
@@ -64,7 +65,7 @@ impl Kernel {
             return Err(CLOSING_REFUSAL);
         }
         if let Some(session) = session {
-            self.check_opener(session, process)?;
+            self.check_opener(session, process, options.submission_time_us)?;
             self.adopt_settings(session, &settings)?;
         }
         let session =
@@ -74,23 +75,30 @@ impl Kernel {
             };
         self.record_request(session, principal)?;
         self.record_opener(session, process);
-        self.sessions.get_activity(session).writers.readmit_connection(reply_to);
+        if self.get_session_details(session).owner == process {
+            self.set_automatic_cleanup(session, options.has_automatic_cleanup);
+        }
         Ok(self.describe_session(session))
     }
 
     /// Refuses a delayed copy of an open, if it would undo an operator's close.
-    fn check_opener(&mut self, session: HolderId, process: ProcessId) -> Result<(), RequestError> {
-        let openers = self.store.get(SessionOpenersKey(session));
-        if openers.is_none_or(|openers| !openers.contains(&(process, true)))
-            || self.is_session_live(session)
-        {
+    fn check_opener(
+        &mut self,
+        session: HolderId,
+        process: ProcessId,
+        submission_time_us: u64,
+    ) -> Result<(), RequestError> {
+        let close_time_us = self.store.get(ForcedCloseKey(session)).copied().unwrap_or(0);
+        let is_delayed = (1..close_time_us).contains(&submission_time_us)
+            || (self.store.get(SessionOpenersKey(session)))
+                .is_some_and(|openers| openers.contains(&(process, true)));
+        if !is_delayed || self.is_session_live(session) {
             return Ok(());
         }
         let message = format!(
-            "an operator has closed session={} since process={} opened it; to continue it, open it \
-             with a new random process",
-            self.get_session_id(session),
-            process.0
+            "an operator has closed session={} since this request was made; to continue it, make \
+             a new one, which over gRPC needs a new random process",
+            self.get_session_id(session)
         );
         Err(RequestError::Conflict { message })
     }
@@ -370,6 +378,7 @@ impl Kernel {
         for (_, is_closed) in self.store.get_mut(SessionOpenersKey(session)).into_iter().flatten() {
             *is_closed = true;
         }
+        *self.store.get_slot(ForcedCloseKey(session)) = Some(self.now.unix_us);
         match discards_keys {
             true => self.close_session(session),
             false => self.end_session(session),
@@ -405,6 +414,8 @@ impl Kernel {
         self.store.remove(ClosingSessionKey(session));
         self.store.remove(MinExpiryTimeKey(session));
         self.store.remove(SessionOpenersKey(session));
+        self.store.remove(ForcedCloseKey(session));
+        self.store.remove(AutomaticCleanupKey(session));
         self.remove_expired_keys(session, KeyRange::from_prefix::<ExpiredKey>(session));
         let details = self.store.get_mut(SessionDetailsKey(session)).map(|details| {
             details.has_ended = true;

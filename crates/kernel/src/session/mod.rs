@@ -1,17 +1,19 @@
 //! Durable client sessions: their requests and their reference tables.
 
 mod admin_records;
+pub mod claims;
 pub mod closing;
 mod commands;
 pub mod expired_keys;
 mod fencing;
 mod lifecycle;
 mod listing;
+mod old_names;
 pub mod order;
 mod quota;
 mod reply_budget;
 mod results;
-mod sequences;
+pub mod sequences;
 mod sharing;
 mod tokens;
 
@@ -22,7 +24,7 @@ use results::PendingReply;
 use rustc_hash::FxHashMap;
 use vatwork_abi::{LocalName, NameKind};
 use vatwork_types::{
-    SessionId, ShardId,
+    ProcessId, SessionId, ShardId,
     hashing::SeededHashMap,
     inspect::Query,
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
@@ -33,11 +35,10 @@ use crate::{
     Kernel,
     identity::{HolderId, Identity},
     names::derive_session_name,
-    references::is_counted,
     storage::{
         KeyRange,
         rows::{Entry, Referent, Session, SessionDetails},
-        schema::{EntryKey, ImportNameKey, KeyedUseKey, SessionDetailsKey, SessionKey},
+        schema::{EntryKey, KeyedUseKey, SessionDetailsKey, SessionKey},
     },
     transaction::describe_unknown_name,
 };
@@ -58,7 +59,6 @@ struct SessionActivity {
     /// In service time.
     last_request_us: u64,
     pending_replies: SeededHashMap<CommandId, PendingReply>,
-    writers: fencing::Writers,
     /// The keyed results that the idle check in progress has yet to examine.
     unexamined_results: Option<KeyRange>,
 }
@@ -108,13 +108,16 @@ impl Kernel {
         let RequestContext { reply_to, principal, .. } = context;
         self.store.add_cost(REQUEST_COST_NS);
         let result = match request {
-            ShardRequest::OpenSession { key, idle_timeout_s, sheds_load, process } => {
+            ShardRequest::OpenSession { key, idle_timeout_s, sheds_load, process, options } => {
                 let settings = SessionSettings { key, idle_timeout_s, sheds_load };
-                self.open_session(context, process, settings).map(Some)
+                self.open_session(context, process, settings, options).map(Some)
             }
             ShardRequest::Session { session, options, operation } => {
                 self.run_operation(context, session, options, operation)
             }
+            ShardRequest::InheritKeys(inheritance) => require_operator(principal, "copying keys")
+                .and_then(|()| self.inherit_keys(*inheritance))
+                .map(|()| Some(Response::Done)),
             ShardRequest::GetGeneration(_) => {
                 Ok(Some(Response::Generation(self.names.get_generation())))
             }
@@ -177,7 +180,7 @@ impl Kernel {
             }
             result => result?,
         };
-        self.check_fence(session, reply_to, options.process, &operation)?;
+        self.check_fence(session, options.process, &operation)?;
         match operation {
             SessionOperation::Import(capability) => {
                 let identity = self.check_capability(principal, capability)?;
@@ -212,13 +215,18 @@ impl Kernel {
             SessionOperation::DiscardResults(ranges) => {
                 self.discard_results(session, ranges).map(|()| Some(Response::Done))
             }
-            SessionOperation::TakeOver { previous_owner, skips_sequences } => self
-                .take_over_session(session, options.process, previous_owner, skips_sequences)
-                .map(Some),
+            SessionOperation::TakeOver { previous_owner, skips_sequences } => {
+                self.take_over_session(session, options, previous_owner, skips_sequences).map(Some)
+            }
             SessionOperation::ForceClose { .. } => {
                 unreachable!("it needs no access to the session")
             }
-            SessionOperation::KeepAlive => Ok(Some(self.describe_session(session))),
+            SessionOperation::KeepAlive => {
+                if options.process != ProcessId::default() {
+                    self.set_automatic_cleanup(session, options.has_automatic_cleanup);
+                }
+                Ok(Some(self.describe_session(session)))
+            }
             SessionOperation::Close => {
                 self.close_keeping_keys(session, options.reads_ended_keys);
                 Ok(Some(Response::Done))
@@ -264,7 +272,7 @@ impl Kernel {
 
     /// Returns the session's name for `identity`, which it then holds until it releases it.
     fn hold_identity(&mut self, session: HolderId, identity: Identity) -> LocalName {
-        let Some(&name) = self.store.get(ImportNameKey(identity, session)) else {
+        let Some(name) = self.find_current_name(session, identity) else {
             let name = self.derive_name(session, identity);
             self.insert_import(session, name, identity, 1);
             let import_count = self.store.get_usage_mut(session).live.imports;
@@ -284,21 +292,13 @@ impl Kernel {
 
     /// Does nothing if `name` is not held, or occurs in a result with a sequence number.
     fn release_name(&mut self, session: HolderId, name: LocalName) {
-        if self.get_name_count(session, name) == 1 && !self.is_permanent_name(session, name) {
+        if self.get_name_count(session, name) == 1 {
             self.adjust_name(session, name, -1);
         }
     }
 
-    /// Before format version 3 names were allocated, so a new import would change one that keyed
-    /// commands may contain. Such a name is kept if it keeps nothing alive, as a root's does not.
-    fn is_permanent_name(&mut self, session: HolderId, name: LocalName) -> bool {
-        self.get_held_identity(session, name).is_ok_and(|identity| {
-            !is_counted(&identity) && name != self.derive_name(session, identity)
-        })
-    }
-
     fn derive_name(&self, session: HolderId, identity: Identity) -> LocalName {
-        derive_session_name(self.shard, session, identity, sequences::compute_order_group(identity))
+        derive_session_name(self.shard, session, identity)
     }
 
     /// 1 while the session holds `name`, plus its occurrences in results with sequence numbers.

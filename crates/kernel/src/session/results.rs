@@ -355,7 +355,11 @@ impl Kernel {
             && self.store.get_promise(promise).creator.is_none_or(|creator| creator.is_session)
     }
 
-    fn take_pending_reply(&mut self, session: HolderId, id: &CommandId) -> Option<PendingReply> {
+    pub(super) fn take_pending_reply(
+        &mut self,
+        session: HolderId,
+        id: &CommandId,
+    ) -> Option<PendingReply> {
         self.sessions.activities.get_mut(&session)?.pending_replies.remove(id)
     }
 

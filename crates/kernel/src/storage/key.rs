@@ -106,6 +106,9 @@ macro_rules! encode_as_parts {
 encode_as_parts!(u32, |value| u64::from(*value), |value| {
     <u32 as TryFrom<u64>>::try_from(value).expect("stored key field exceeds 32 bits")
 });
+encode_as_parts!(vatwork_types::keys::KeyHash, |hash| (hash.0, hash.1), |(high, low)| Self(
+    high, low
+));
 encode_as_parts!(ShardId, |shard| shard.0, |shard| ShardId(shard));
 encode_as_parts!(HolderId, |holder| (holder.is_session, holder.epoch, holder.counter), |(
     is_session,

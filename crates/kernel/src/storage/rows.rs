@@ -322,6 +322,7 @@ pub enum Alarm {
     NotifyWatcherWithoutPoll,
     RemoveExpiredKey(String),
     RemoveExpiredKeys(Box<KeyRange>),
+    RemoveUsedKey(ComponentId, vatwork_types::keys::KeyHash),
 }
 
 /// A FIFO queue within a component's inbox.

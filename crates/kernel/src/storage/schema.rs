@@ -17,6 +17,7 @@ use vatwork_types::{
     backup::RestoreProgress,
     format::FormatVersion,
     inspect::{LogRecord, UpgradeRecord},
+    keys::KeyHash,
     session::CommandId,
     state_machine::AdminRecord,
 };
@@ -217,6 +218,16 @@ define_tables! {
     24 Lazy results: ResultKey(session: HolderId, command: CommandId) => CommandResult;
     /// The trace ID of the submission that stored a key's result, if its target was cached.
     148 Bulk cached_traces: CachedTraceKey(session: HolderId, key: String) => TraceId;
+    /// The [idempotency keys](crate::keys) of the messages that this shard's components have received.
+    236 Lazy used_keys: UsedKeyKey(scope: ComponentId, hash: KeyHash) => crate::keys::StoredKey;
+    /// The scope of each component that has replaced another under a name. It outlasts the component.
+    237 Lazy key_scopes: KeyScopeKey(component: HolderId) => ComponentId;
+    /// The latest Unix time in the retention of a row that `used_keys` no longer has.
+    238 Lazy key_horizon: KeyHorizonKey(unit: ()) => u64;
+    /// The scope for a spawn that has yet to arrive.
+    239 Lazy spawn_scopes: SpawnScopeKey(spawn_key: String) => ComponentId;
+    /// The claim of each keyed message that waits in a promise's queue, by the promise of its reply.
+    240 Resident unsent_claims: UnsentClaimKey(reply: PromiseId) => crate::keys::KeyClaim;
     /// The keys whose results have expired within the last retention.
     145 Lazy expired_keys: ExpiredKey(session: HolderId, key: String)
         => crate::session::expired_keys::Expiry;
@@ -227,6 +238,8 @@ define_tables! {
     25 Lazy keyed_uses: KeyedUseKey(session: HolderId, name: LocalName) => u64;
     /// A session's imports that any of its processes may hold. See `RequestOptions::keeps_shared_names`.
     140 Lazy shared_imports: SharedImportKey(session: HolderId, identity: Identity) => ();
+    /// A name from before format version 3 whose entry remains beside that of the derived name.
+    243 Lazy replaced_names: ReplacedNameKey(session: HolderId, identity: Identity) => LocalName;
     /// What a session has imported while it held it already. No `Release` removes these.
     143 Lazy repeated_imports: RepeatedImportKey(session: HolderId, identity: Identity) => ();
 
@@ -265,6 +278,10 @@ define_tables! {
     /// The processes of a session's latest opens, oldest first, and whether an operator has closed
     /// it since each.
     147 Lazy session_openers: SessionOpenersKey(session: HolderId) => Vec<(ProcessId, bool)>;
+    /// The Unix time at which an operator last closed a session.
+    241 Lazy forced_closes: ForcedCloseKey(session: HolderId) => u64;
+    /// The first sequence number of a session's owner, if that has automatic cleanup.
+    242 Lazy automatic_cleanups: AutomaticCleanupKey(session: HolderId) => u64;
     /// Of the 64 sequence numbers from `64 * index`, those that are admitted ahead of the session's
     /// `next_sequence`. Lower bits have no meaning.
     66 Lazy sequence_bits: SequenceBitsKey(session: HolderId, index: u64) => u64;

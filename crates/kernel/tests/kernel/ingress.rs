@@ -32,6 +32,7 @@ fn flooding_session_is_refused_while_another_is_served_at_once() {
         idle_timeout_s: 60,
         sheds_load: false,
         process: Default::default(),
+        options: Default::default(),
     };
     let request_id = client.send_request(1, OPERATOR, request);
     client.run_round();
@@ -92,6 +93,7 @@ fn refusals_do_not_displace_the_cheap_calls_of_a_client_that_never_backs_off() {
         idle_timeout_s: 600,
         sheds_load: true,
         process: Default::default(),
+        options: Default::default(),
     };
     let Response::SessionOpened { session, .. } = client.run_request(1, request) else {
         panic!("the session did not open");

@@ -249,6 +249,7 @@ fn shed_call_delays_no_later_command_and_is_never_delivered() {
         idle_timeout_s: 3600,
         sheds_load: true,
         process: Default::default(),
+        options: Default::default(),
     };
     let Response::SessionOpened { session, .. } = client.run_request(1, request) else {
         panic!("the session did not open");
@@ -297,6 +298,7 @@ fn every_request_that_waits_for_one_key_is_answered_after_the_idle_timeout() {
         idle_timeout_s: 2,
         sheds_load: false,
         process: Default::default(),
+        options: Default::default(),
     };
     let Response::SessionOpened { session, .. } = client.run_request(1, request) else { panic!() };
     let first_session = std::mem::replace(&mut client.session, session);

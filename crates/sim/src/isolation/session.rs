@@ -29,6 +29,7 @@ impl Session {
             idle_timeout_s: 3600,
             sheds_load: true,
             process: Default::default(),
+            options: Default::default(),
         };
         match cluster.execute_request(node, OPERATOR, RequestBody::Shard(shard, request)) {
             Response::SessionOpened { session, .. } => {

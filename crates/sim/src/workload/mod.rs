@@ -369,6 +369,7 @@ pub fn create_opening(
             idle_timeout_s,
             sheds_load,
             process: Default::default(),
+            options: Default::default(),
         },
     )
 }

@@ -47,7 +47,13 @@ async fn open_session(context: &TaskContext, key: &str) -> Option<Process> {
         async || ProcessId(context.access_workload(Workload::allocate_id).await.into());
     let mut id = allocate_id().await;
     let (key, idle_timeout_s) = (key.to_owned(), IDLE_TIMEOUT_S);
-    let opening = ShardRequest::OpenSession { key, idle_timeout_s, sheds_load: false, process: id };
+    let opening = ShardRequest::OpenSession {
+        key,
+        idle_timeout_s,
+        sheds_load: false,
+        process: id,
+        options: Default::default(),
+    };
     let mut request = RequestBody::Shard(SHARD, opening);
     loop {
         match context.send_request(request).await {

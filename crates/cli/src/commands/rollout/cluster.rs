@@ -120,31 +120,29 @@ impl Cluster<'_> {
                 && !summaries.contains_key(&target.component)
         });
         let loss_count = lost_targets.count() as u32;
-        let candidates = (0..).zip(targets).filter_map(|(index, status)| {
+        let candidates = targets.iter().filter_map(|status| {
             let TargetStatus { target, ref outcome } = *status;
             let summary = summaries.remove(&target.component)?;
             let is_recorded = *outcome == Some(TargetOutcome::Upgraded);
-            let is_in_doubt = rollout.is_target_in_doubt(index, outcome.as_ref());
             // A backup can have upgrades that are newer than its record of the rollout's progress.
             (summary.incarnation > target.previous_incarnation
                 && !matches!(outcome, Some(TargetOutcome::Skipped { .. })))
-            .then_some((target, summary, is_recorded, is_in_doubt))
+            .then_some((target, summary, is_recorded))
         });
-        let inspections =
-            stream::iter(candidates).map(async |(target, summary, is_recorded, is_in_doubt)| {
-                let trap_count = summary.incarnation_trap_count;
-                let mut upgraded = UpgradedTarget { target, summary, trap_count };
-                if is_recorded && upgraded.is_current() {
-                    return Ok(Some(upgraded));
-                }
-                let record = self.find_upgrade_record(target).await?;
-                if let Some(record) = record.as_ref().filter(|_| !upgraded.is_current()) {
-                    upgraded.trap_count = record.final_trap_count;
-                }
-                let is_own = is_recorded
-                    || record.is_some_and(|record| is_own_upgrade(rollout, &record, is_in_doubt));
-                anyhow::Ok(is_own.then_some(upgraded))
-            });
+        let inspections = stream::iter(candidates).map(async |(target, summary, is_recorded)| {
+            let trap_count = summary.incarnation_trap_count;
+            let mut upgraded = UpgradedTarget { target, summary, trap_count };
+            if is_recorded && upgraded.is_current() {
+                return Ok(Some(upgraded));
+            }
+            let record = self.find_upgrade_record(target).await?;
+            if let Some(record) = record.as_ref().filter(|_| !upgraded.is_current()) {
+                upgraded.trap_count = record.final_trap_count;
+            }
+            let is_own =
+                is_recorded || record.is_some_and(|record| is_own_upgrade(rollout, &record));
+            anyhow::Ok(is_own.then_some(upgraded))
+        });
         let upgraded: Vec<_> = inspections.buffered(MAX_BATCH_SIZE as usize).try_collect().await?;
         Ok(UpgradedTargets { targets: upgraded.into_iter().flatten().collect(), loss_count })
     }
@@ -161,6 +159,25 @@ impl Cluster<'_> {
         let Some(details) = self.connection.apply_timeout(details).await? else { return Ok(None) };
         let record = details.find_start(target.previous_incarnation + 1);
         Ok(record.filter(|record| record.module == target.module).cloned())
+    }
+
+    /// The targets of the batch in progress that got the rollout's module through an upgrade that lacks
+    /// its key. Another requester has performed it, or a rollout of a release before 0.3.
+    pub async fn find_unattributed_targets(
+        self,
+        rollout: &Rollout,
+        targets: &[TargetStatus],
+    ) -> Result<Vec<ComponentId>> {
+        let mut components = Vec::new();
+        for (index, TargetStatus { target, outcome }) in (0..).zip(targets) {
+            if rollout.is_target_in_doubt(index, outcome.as_ref())
+                && let Some(record) = self.find_upgrade_record(*target).await?
+                && !is_own_upgrade(rollout, &record)
+            {
+                components.push(target.component);
+            }
+        }
+        Ok(components)
     }
 
     /// Ends the upgrades that other commands may have in flight. `rollout` must have ended.
@@ -232,11 +249,8 @@ pub fn is_live(summary: &ComponentSummary) -> bool {
     !matches!(summary.status, ComponentStatus::Terminated { .. })
 }
 
-/// An upgrade by an unknown requester counts only if its target `is_in_doubt`.
-pub fn is_own_upgrade(rollout: &Rollout, record: &UpgradeRecord, is_in_doubt: bool) -> bool {
-    let key = record.key.as_deref();
-    key == Some(&rollout.get_upgrade_key())
-        || (is_in_doubt && key == Some(UpgradeRecord::UNKNOWN_KEY))
+pub fn is_own_upgrade(rollout: &Rollout, record: &UpgradeRecord) -> bool {
+    record.key == Some(rollout.get_upgrade_key())
 }
 
 pub fn count_traps(upgraded_targets: &[UpgradedTarget]) -> u64 {

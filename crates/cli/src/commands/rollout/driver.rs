@@ -139,7 +139,7 @@ impl<'a> Driver<'a> {
     /// Whether another driver, or one that crashed, has performed the upgrade.
     async fn was_upgraded(&self, target: Target) -> Result<bool> {
         let record = self.cluster.find_upgrade_record(target).await?;
-        Ok(record.is_some_and(|record| is_own_upgrade(&self.rollout, &record, true)))
+        Ok(record.is_some_and(|record| is_own_upgrade(&self.rollout, &record)))
     }
 
     /// First reads the outcomes that any driver has recorded since the last call.

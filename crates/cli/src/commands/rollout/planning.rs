@@ -164,6 +164,12 @@ pub fn run_rollback(arguments: RollbackArguments) -> Result<()> {
         if !plan.dry_run {
             cluster.cancel_upgrades(&rollout, &targets).await?;
         }
+        for component in cluster.find_unattributed_targets(&rollout, &targets).await? {
+            eprintln!(
+                "Skipped component={component}: its upgrade lacks the key of rollout {id}; to undo \
+                 it, run `vatwork rollback {component}`"
+            );
+        }
         let upgraded_targets = cluster.find_upgraded_targets(&rollout, &targets).await?.targets;
         let targets = upgraded_targets
             .iter()

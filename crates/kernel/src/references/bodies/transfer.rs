@@ -130,7 +130,7 @@ impl Kernel {
     /// chunks. A session's message that stays in its shard has one use, and is never shared.
     pub(crate) fn share_item(&mut self, item: &mut Item) {
         match item {
-            Item::Message(message) | Item::Spawn(message, _) => {
+            Item::Message(message) | Item::KeyedMessage(message, _) | Item::Spawn(message, _) => {
                 self.share_value(&message.sender, &mut message.arguments);
             }
             Item::Settle(promise, outcome) => {

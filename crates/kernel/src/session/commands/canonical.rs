@@ -7,84 +7,33 @@ use vatwork_abi::{
     codec::{Item, StandaloneItem, decode_value, encode_message},
 };
 
-/// Sorts the entries of one map, whose keys and values are sorted already.
-pub type MapSorter<'a> = &'a mut dyn FnMut(&mut [(Item, Item)]);
-
 /// Encodes `arguments` again with each map sorted, which also numbers the slots in their new order.
 /// `None` if the body is invalid, or if one of its maps would then read as a reference. `item_count`
 /// grows by the number of items.
-pub fn sort_arguments(
-    arguments: &Value,
-    sort_map: MapSorter<'_>,
-    item_count: &mut u64,
-) -> Option<Value> {
+pub fn sort_arguments(arguments: &Value, item_count: &mut u64) -> Option<Value> {
     let StandaloneItem(mut item) = decode_value(arguments).ok()?;
-    sort_item(&mut item, sort_map, item_count);
+    sort_item(&mut item, item_count);
     encode_message(&item).ok()
 }
 
-fn sort_item(item: &mut Item, sort_map: MapSorter<'_>, item_count: &mut u64) {
+fn sort_item(item: &mut Item, item_count: &mut u64) {
     *item_count += 1;
     match item {
         Item::Array(elements) => {
-            elements.iter_mut().for_each(|element| sort_item(element, sort_map, item_count));
+            elements.iter_mut().for_each(|element| sort_item(element, item_count));
         }
         Item::Map(entries) => {
             for (key, value) in entries.iter_mut() {
-                sort_item(key, sort_map, item_count);
-                sort_item(value, sort_map, item_count);
+                sort_item(key, item_count);
+                sort_item(value, item_count);
             }
-            sort_map(entries);
+            entries.sort_by(|left, right| compare_items(&left.0, &right.0));
         }
         _ => {}
     }
 }
 
-/// Stored fingerprints depend on this order, so it must never change. The HTTP API and the command
-/// line of release 0.2 sent the fields of objects in it.
-pub fn sort_canonically(entries: &mut [(Item, Item)]) {
-    entries.sort_by(|left, right| compare_items(&left.0, &right.0));
-}
-
-/// Sorts as the JSON parser or the Python client of release 0.2 did, unless `skip_map` exempts the
-/// map. It is asked only about a map that this would change.
-pub fn sort_like_release_0_2(
-    entries: &mut [(Item, Item)],
-    is_python_order: bool,
-    skip_map: impl FnOnce() -> bool,
-) {
-    let is_unchanged = match is_python_order {
-        true => entries.is_sorted_by_key(|(key, _)| format_like_python(key)),
-        false => {
-            entries.iter().any(|(key, _)| !matches!(key, Item::Text(_)))
-                || entries.is_sorted_by(|left, right| compare_items(&left.0, &right.0).is_le())
-        }
-    };
-    if is_unchanged || skip_map() {
-        return;
-    }
-    match is_python_order {
-        true => entries.sort_by_cached_key(|(key, _)| format_like_python(key)),
-        false => sort_canonically(entries),
-    }
-}
-
-/// The `repr` by which the Python client of release 0.2 sorted keys. It is exact for integers, and
-/// for texts without control characters other than tabs and line breaks.
-fn format_like_python(key: &Item) -> String {
-    match key {
-        Item::Text(text) => {
-            let quote = if text.contains('\'') && !text.contains('"') { "\"" } else { "'" };
-            let escapes = [("\\", "\\\\"), ("\t", "\\t"), ("\n", "\\n"), ("\r", "\\r")];
-            let text = escapes.iter().fold(text.clone(), |text, (from, to)| text.replace(from, to));
-            format!("{quote}{}{quote}", text.replace(quote, &format!("\\{quote}")))
-        }
-        Item::Unsigned(integer) => integer.to_string(),
-        Item::Signed(integer) => integer.to_string(),
-        _ => String::new(),
-    }
-}
-
+/// Stored fingerprints depend on this order, so it must never change.
 fn compare_items(left: &Item, right: &Item) -> Ordering {
     match (left, right) {
         (Item::Bool(left), Item::Bool(right)) => left.cmp(right),

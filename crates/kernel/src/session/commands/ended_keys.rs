@@ -33,7 +33,7 @@ impl Kernel {
         if let SessionOperation::Submit { trace, command, .. } = &operation {
             let fingerprint = self.compute_fingerprint(session, id, command, *trace);
             self.check_key_expiry(session, id, fingerprint, options)?;
-            self.is_resend(reply_to, session, id, None, fingerprint)?;
+            self.is_resend(session, id, None, fingerprint)?;
         }
         self.fetch_result(reply_to, session, id.clone(), options.fingerprint)
     }

@@ -5,22 +5,19 @@
 
 use vatwork_types::{
     TraceId,
-    session::{Command, CommandId, SINGLE_USE_KEY_PREFIX},
+    session::{Command, CommandId},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::canonical::{MapSorter, sort_arguments, sort_canonically, sort_like_release_0_2};
+use super::canonical::sort_arguments;
 use crate::{
     Kernel,
     identity::HolderId,
+    session::claims::find_repeatable_key,
     storage::{encode, schema::ResultKey},
 };
 
 const SORTED_ITEM_COST_NS: u64 = 40;
-/// Bounds the search for the maps that a client of release 0.2 left unsorted: the number of subsets,
-/// and the bytes of all of them.
-const MAX_SUBSET_COUNT: usize = 64;
-const MAX_SEARCH_BYTES: usize = 64 << 10;
 /// The leading bytes of a keyed fingerprint that hash the command. The others hash the trace ID,
 /// which a resend keeps and a repetition does not. In format version 1 all hash the command.
 const KEYED_COMMAND_BYTES: usize = 5;
@@ -34,62 +31,42 @@ impl Kernel {
         command: &Command,
         trace: TraceId,
     ) -> [u8; 8] {
-        if !matches!(id, CommandId::Key(key) if !key.starts_with(SINGLE_USE_KEY_PREFIX)) {
+        if find_repeatable_key(id).is_none() {
             return hash_command(id, command, trace);
         }
+        let fingerprint = self.hash_sorted_command(id, command, trace);
         let stored = self.store.get(ResultKey(session, id.clone())).map(|row| row.fingerprint);
+        let Some(stored) = stored.filter(|stored| !is_same_command(id, *stored, fingerprint))
+        else {
+            return fingerprint;
+        };
+        (self.restore_old_names(session, command))
+            .map(|old_command| self.hash_sorted_command(id, &old_command, trace))
+            .filter(|old_fingerprint| is_same_command(id, stored, *old_fingerprint))
+            .unwrap_or(fingerprint)
+    }
+
+    fn hash_sorted_command(
+        &mut self,
+        id: &CommandId,
+        command: &Command,
+        trace: TraceId,
+    ) -> [u8; 8] {
         let mut item_count = 0;
-        let fingerprint = select_fingerprint(id, command, trace, stored, &mut item_count);
+        let fingerprint = hash_command(id, &sort_command(command, &mut item_count), trace);
         self.store.add_cost(item_count * SORTED_ITEM_COST_NS);
         fingerprint
     }
 }
 
-/// Before format version 3 the kernel hashed the bytes that it received, in which a client may have
-/// sorted some maps: JSON objects but no `$map`, or each `dict` but no subclass. If such a
-/// fingerprint is `stored` for an equal command, this returns that form.
-fn select_fingerprint(
-    id: &CommandId,
-    command: &Command,
-    trace: TraceId,
-    stored: Option<[u8; 8]>,
-    item_count: &mut u64,
-) -> [u8; 8] {
-    let mut hash_sorted = |sort_map: MapSorter<'_>| {
-        let mut command = command.clone();
-        if let Command::Call { arguments, .. } | Command::Send { arguments, .. } = &mut command
-            && let Some(sorted) = sort_arguments(arguments, sort_map, item_count)
-        {
-            *arguments = sorted;
-        }
-        hash_command(id, &command, trace)
-    };
-    let canonical = hash_sorted(&mut sort_canonically);
-    let Some(stored) = stored.filter(|stored| !is_same_command(id, *stored, canonical)) else {
-        return canonical;
-    };
-    let is_stored = |fingerprint: &[u8; 8]| is_same_command(id, stored, *fingerprint);
-    let subset_count =
-        (MAX_SEARCH_BYTES / command.get_payload_size().max(1)).clamp(1, MAX_SUBSET_COUNT);
-    let search_subsets = |is_python_order: bool| {
-        // Bit `n` of `subset` exempts the `n`th map that the client may have sorted.
-        for subset in 0..subset_count {
-            let mut map_count = 0;
-            let fingerprint = hash_sorted(&mut |entries| {
-                sort_like_release_0_2(entries, is_python_order, || {
-                    map_count += 1;
-                    subset.unbounded_shr(map_count - 1) & 1 == 1
-                })
-            });
-            if is_stored(&fingerprint) || (subset + 1).unbounded_shr(map_count) > 0 {
-                return Some(fingerprint).filter(is_stored);
-            }
-        }
-        None
-    };
-    (Some(hash_command(id, command, trace)).filter(is_stored))
-        .or_else(|| [false, true].into_iter().find_map(search_subsets))
-        .unwrap_or(canonical)
+fn sort_command(command: &Command, item_count: &mut u64) -> Command {
+    let mut command = command.clone();
+    if let Command::Call { arguments, .. } | Command::Send { arguments, .. } = &mut command
+        && let Some(sorted) = sort_arguments(arguments, item_count)
+    {
+        *arguments = sorted;
+    }
+    command
 }
 
 fn hash_command(id: &CommandId, command: &Command, trace: TraceId) -> [u8; 8] {
@@ -131,9 +108,9 @@ mod tests {
         Command::Send { target, method, arguments: encode_value(arguments).unwrap() }
     }
 
-    fn hash_arguments(arguments: &Item, stored: Option<[u8; 8]>) -> [u8; 8] {
+    fn hash_arguments(arguments: &Item) -> [u8; 8] {
         let id = CommandId::Key("key".into());
-        select_fingerprint(&id, &create_send(arguments), TraceId(1), stored, &mut 0)
+        hash_command(&id, &sort_command(&create_send(arguments), &mut 0), TraceId(1))
     }
 
     #[test]
@@ -144,18 +121,18 @@ mod tests {
         let create_nested_map = |keys: &[Item]| {
             create_map(keys, |key| Item::Array(vec![key.clone(), create_map(keys, Item::clone)]))
         };
-        let expected = hash_arguments(&create_nested_map(&keys), None);
+        let expected = hash_arguments(&create_nested_map(&keys));
         for _ in 0..keys.len() {
             keys.rotate_left(1);
-            assert_eq!(hash_arguments(&create_nested_map(&keys), None), expected);
+            assert_eq!(hash_arguments(&create_nested_map(&keys)), expected);
         }
 
         let pairs = [[2, 3], [3, 2]].map(|counters| counters.map(create_name));
         let [first, second] = pairs.clone().map(|pair| Item::Array(pair.into()));
-        assert_ne!(hash_arguments(&first, None), hash_arguments(&second, None));
+        assert_ne!(hash_arguments(&first), hash_arguments(&second));
         let [first, second] =
             pairs.map(|pair| Item::Map(keys[..2].iter().cloned().zip(pair).collect()));
-        assert_ne!(hash_arguments(&first, None), hash_arguments(&second, None));
+        assert_ne!(hash_arguments(&first), hash_arguments(&second));
     }
 
     #[test]
@@ -166,42 +143,8 @@ mod tests {
                 Item::Array(vec![create_name(2), amounts.clone()])
             })
         };
-        let expected = hash_arguments(&create_arguments(["a", "b"], 700), None);
-        assert_eq!(hash_arguments(&create_arguments(["b", "a"], 700), None), expected);
-        assert_ne!(hash_arguments(&create_arguments(["b", "a"], 701), None), expected);
-    }
-
-    #[test]
-    fn fingerprint_of_release_0_2_matches_whichever_maps_its_client_sorted() {
-        let create_arguments = |orders: [[&str; 2]; 3]| {
-            Item::Array(orders.map(|keys| create_map(&keys.map(create_text), Item::clone)).into())
-        };
-        // Only Python orders a tab after a space.
-        let (sent, json_order, python_order) = (["b", "a"], ["a", "b"], ["a ", "a\t"]);
-        let arguments = create_arguments([sent, sent, ["a\t", "a "]]);
-        for orders in [[json_order, sent, ["a\t", "a "]], [sent, json_order, python_order]] {
-            let command = create_send(&create_arguments(orders));
-            let stored = hash_command(&CommandId::Key("key".into()), &command, TraceId(1));
-            assert_eq!(hash_arguments(&arguments, Some(stored)), stored);
-        }
-    }
-
-    #[test]
-    fn fingerprint_of_release_0_2_matches_the_same_call() {
-        let create_arguments = |fields: [&str; 2], numbers: [u128; 3]| {
-            let map = create_map(&numbers.map(Item::Unsigned), Item::clone);
-            create_map(&fields.map(create_text), |_| map.clone())
-        };
-        let arguments = create_arguments(["b", "a"], [9, 2, 10]);
-        // As Rust, HTTP and Python sent them.
-        for (fields, numbers) in
-            [(["b", "a"], [9, 2, 10]), (["a", "b"], [9, 2, 10]), (["a", "b"], [10, 2, 9])]
-        {
-            let command = create_send(&create_arguments(fields, numbers));
-            let stored = hash_command(&CommandId::Key("key".into()), &command, TraceId(1));
-            assert_eq!(hash_arguments(&arguments, Some(stored)), stored);
-            let other_arguments = create_arguments(["b", "a"], [9, 3, 10]);
-            assert_ne!(hash_arguments(&other_arguments, Some(stored)), stored);
-        }
+        let expected = hash_arguments(&create_arguments(["a", "b"], 700));
+        assert_eq!(hash_arguments(&create_arguments(["b", "a"], 700)), expected);
+        assert_ne!(hash_arguments(&create_arguments(["b", "a"], 701)), expected);
     }
 }

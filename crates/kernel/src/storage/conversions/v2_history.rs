@@ -19,7 +19,7 @@ struct Record {
 impl From<History> for Vec<UpgradeRecord> {
     fn from(History(records): History) -> Self {
         let convert_record = |Record { unix_time_us, module, incarnation, failure, pause_us }| {
-            let (key, final_trap_count) = (Some(UpgradeRecord::UNKNOWN_KEY.to_owned()), 0);
+            let (key, final_trap_count) = (None, 0);
             UpgradeRecord {
                 unix_time_us,
                 module,

@@ -69,38 +69,8 @@ fn keyed_commands_without_a_process_share_the_session() {
     let call = create_call(other.import_root(&mut client, component), "add", 1);
     assert_eq!(other.run_command(&mut client, Some("a"), call.clone()), create_total(1));
     let response = other.run_command(&mut client, None, call.clone());
-    assert!(matches!(response, Response::Refused(RequestError::Conflict { .. })), "{response:?}");
+    assert_eq!(response, Response::Refused(RequestError::SessionFenced { session: owner.session }));
     assert_eq!(owner.run_command(&mut client, None, call), create_total(2));
-}
-
-#[test]
-fn connection_without_a_process_is_fenced_by_its_first_conflict() {
-    let mut client = Client::new(1);
-    let (service, component) = spawn_component(&mut client, 1);
-    let principal = create_principal(2, "payments");
-    let mut old = Process::open(&mut client, 1, principal, "key", 0);
-    let root = old.import_root(&mut client, component);
-    let mut new = Process::open(&mut client, 1, principal, "key", 0);
-    assert_eq!(new.run_command(&mut client, None, create_call(root, "add", 1)), create_total(1));
-
-    for request_id in 1_000_000..1_000_003 {
-        let operation = old.create_submission(None, create_call(root, "add", 100));
-        let reply_to = ReplyAddress { connection_id: 77, request_id, ..REPLY_ADDRESS };
-        let now = client.now;
-        client.get_shard(1).kernel.handle_request(
-            now,
-            reply_to,
-            principal,
-            old.create_request(operation),
-        );
-        let response = client.wait_for_response(request_id);
-        assert!(
-            matches!(response, Response::Refused(RequestError::Conflict { .. })),
-            "{response:?}"
-        );
-    }
-    assert_eq!(new.run_command(&mut client, None, create_call(root, "add", 1)), create_total(2));
-    assert_eq!(client.call_method::<u64>(service.root, "add", 0), 2);
 }
 
 /// Each process leaves every request that it ever sent in the network, and some that never arrived.
@@ -159,5 +129,39 @@ fn release_that_keeps_shared_names_leaves_an_import() {
         assert_eq!(process.run_command(&mut client, None, release), Response::Done);
         let response = process.run_command(&mut client, None, create_call(root, "add", 1));
         assert_eq!(response == create_total(1), keeps_shared_names, "{response:?}");
+    }
+}
+
+#[test]
+fn takeover_frees_numbered_results_only_between_processes_with_automatic_cleanup() {
+    for flags in 0..8 {
+        let [is_first_automatic, has_first_left, is_second_automatic] =
+            [1, 2, 4].map(|bit| flags & bit != 0);
+        let mut client = Client::new(1);
+        let (_, component) = spawn_component(&mut client, 1);
+        let mut process = Process::open(&mut client, 1, create_principal(2, "payments"), "key", 1);
+        let call = create_call(process.import_root(&mut client, component), "add", 1);
+        process.run_command(&mut client, Some("invoice"), call.clone());
+        process.run_command(&mut client, None, call.clone());
+        for (id, is_automatic) in [(2, is_first_automatic), (3, is_second_automatic)] {
+            (process.options.process, process.options.has_automatic_cleanup) =
+                (ProcessId(id), is_automatic);
+            let previous_owner = ProcessId(id - 1);
+            process.run_operation(
+                &mut client,
+                SessionOperation::TakeOver { previous_owner, skips_sequences: false },
+            );
+            process.run_command(&mut client, None, call.clone());
+            if has_first_left {
+                process.options.has_automatic_cleanup = false;
+                process.run_operation(&mut client, SessionOperation::KeepAlive);
+            }
+        }
+        client.run_until_idle();
+        let is_freed = is_first_automatic && !has_first_left && is_second_automatic;
+        let response =
+            process.run_operation(&mut client, SessionOperation::Fetch(CommandId::Sequence(2)));
+        assert_eq!(response == create_total(3), !is_freed, "flags={flags}");
+        assert_eq!(list_sessions(&mut client)[0].result_count, 4 - u64::from(is_freed));
     }
 }

@@ -125,6 +125,14 @@ fn operator_ends_a_session_and_discards_its_keys_only_on_request() {
         assert!(matches!(response, Response::Refused(RequestError::PermissionDenied { .. })));
         assert_eq!(client.run_request(1, process.create_request(operation)), Response::Done);
         assert_ended(&mut client, process);
+        if discards_keys {
+            assert_eq!(list_sessions(&mut client), []);
+            // The target still refuses the key until its retention has passed.
+            let (_, request_id) = repeat_keyed_call(&mut client, principal, component);
+            let response = client.wait_for_response(request_id);
+            assert!(matches!(response, Response::Refused(RequestError::Conflict { .. })));
+            client.run_for(Duration::from_secs(11));
+        }
         process = expect_total(&mut client, principal, component, total);
     }
     client.audit_state();
@@ -517,5 +525,24 @@ fn key_holds_after_a_replacement_that_is_interrupted_after_any_step() {
         let expected = Response::Report(Report::Sessions(Vec::new()).into());
         assert_eq!(client.run_request(3, query), expected);
         client.audit_state();
+    }
+}
+
+#[test]
+fn open_without_a_process_continues_a_closed_session_only_if_it_was_made_after_the_close() {
+    let mut client = Client::new(1);
+    let ((_, component), principal) = (spawn_component(&mut client, 1), create_principal(2, "a"));
+    let earlier_time_us = client.now.unix_us;
+    let process = expect_total(&mut client, principal, component, 1);
+    let close = process.create_request(SessionOperation::ForceClose { discards_keys: false });
+    client.run_request(1, close);
+    for submission_time_us in [earlier_time_us, client.now.unix_us] {
+        let mut request = create_open_request("payments", 10, 0);
+        let ShardRequest::OpenSession { options, .. } = &mut request else { unreachable!() };
+        options.submission_time_us = submission_time_us;
+        let request_id = client.send_request(1, principal, request);
+        let is_open =
+            matches!(client.wait_for_response(request_id), Response::SessionOpened { .. });
+        assert_eq!(is_open, submission_time_us != earlier_time_us);
     }
 }

@@ -5,6 +5,7 @@ mod keys;
 mod names;
 mod order;
 mod quotas;
+mod used_keys;
 
 use vatwork_abi::{codec::Slot, services::*};
 use vatwork_types::{cluster_map::ClusterMap, inspect::*, request::*, session::*, *};
@@ -56,7 +57,13 @@ fn create_send(target: Slot, method: &str, arguments: impl serde::Serialize) -> 
 
 fn create_open_request(key: &str, idle_timeout_s: u32, process: u64) -> ShardRequest {
     let (key, process) = (key.to_owned(), ProcessId(process));
-    ShardRequest::OpenSession { key, idle_timeout_s, sheds_load: false, process }
+    ShardRequest::OpenSession {
+        key,
+        idle_timeout_s,
+        sheds_load: false,
+        process,
+        options: Default::default(),
+    }
 }
 
 fn create_total(total: u64) -> Response {

@@ -53,6 +53,7 @@ impl Cluster {
             idle_timeout_s: 3600,
             sheds_load: false,
             process: Default::default(),
+            options: Default::default(),
         };
         let Response::SessionOpened { session, next_sequence, .. } = self.run_request(1, request)
         else {
@@ -176,6 +177,16 @@ impl Client {
         module: ModuleHash,
         arguments: impl Serialize,
     ) -> Outcome {
+        self.try_spawn_with_key(shard, module, arguments, None)
+    }
+
+    pub fn try_spawn_with_key(
+        &mut self,
+        shard: u32,
+        module: ModuleHash,
+        arguments: impl Serialize,
+        key: Option<String>,
+    ) -> Outcome {
         let Response::Imported(spawner) =
             self.run_operation(SessionOperation::Import(Capability::Spawner))
         else {
@@ -185,7 +196,7 @@ impl Client {
         self.try_call(
             Slot(spawner),
             SPAWN,
-            SpawnArguments { module, arguments, labels: Default::default(), placement, key: None },
+            SpawnArguments { module, arguments, labels: Default::default(), placement, key },
         )
     }
 

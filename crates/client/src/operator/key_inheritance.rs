@@ -1,0 +1,67 @@
+//! Gives a name's next component the idempotency keys of its predecessor, so that a repeat of a call
+//! to that one does not run on it.
+
+use vatwork_api::ClientRequest;
+use vatwork_types::{
+    ComponentId, ShardId,
+    inspect::{Query, Report},
+    keys::{KeyHash, KeyInheritance, KeyPage},
+    request::{RequestBody, RequestError, ShardRequest},
+};
+
+use super::Operator;
+use crate::{Error, Result};
+
+impl Operator {
+    /// The shard of a `predecessor` that has keys, since a successor there needs no copy of them.
+    pub(super) async fn choose_shard(&self, predecessor: Option<ComponentId>) -> Result<ShardId> {
+        if let Some(predecessor) = predecessor
+            && let Some(page) = self.read_key_page(predecessor, None).await?
+            && !page.keys.is_empty()
+        {
+            return Ok(predecessor.shard);
+        }
+        Ok(self.client.get_topology().choose_shard()?)
+    }
+
+    /// Prepares the spawn with `spawn_key` in `shard`. `predecessor` must have ended.
+    pub(super) async fn inherit_keys(
+        &self,
+        predecessor: ComponentId,
+        shard: ShardId,
+        spawn_key: &str,
+    ) -> Result<()> {
+        // The spawn reports an unknown shard.
+        if !self.has_shard(shard).await? {
+            return Ok(());
+        }
+        let mut after = None;
+        while let Some(mut page) = self.read_key_page(predecessor, after).await? {
+            if shard == predecessor.shard {
+                page.keys.clear();
+            }
+            after = page.keys.last().map(|record| record.hash);
+            let inheritance = Box::new(KeyInheritance { spawn_key: spawn_key.to_owned(), page });
+            let body = RequestBody::Shard(shard, ShardRequest::InheritKeys(inheritance));
+            self.client.send_request(ClientRequest::Routed(body)).await?;
+            if after.is_none() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if the shard of `component` does not exist, which `bind_name` allows.
+    async fn read_key_page(
+        &self,
+        component: ComponentId,
+        after: Option<KeyHash>,
+    ) -> Result<Option<KeyPage>> {
+        match self.inspect(component.shard, Query::UsedKeys { component, after }).await {
+            Ok(Report::UsedKeys(page)) => Ok(Some(page)),
+            Ok(report) => Err(Error::from_unexpected_response(report)),
+            Err(Error::Refused(RequestError::NotFound { .. })) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Idempotency keys at their target. See `journal/design/keys-at-their-target.md`.
+//!
+//! A session stores the result of each key and answers its own repeats. This module stops those that
+//! come through another session. Each keyed message has a [`KeyClaim`], and the target's shard stores a
+//! [`UsedKey`] in the commit that queues the message.
+//!
+//! Invariant: within a key's retention, at most one message with that key reaches an inbox of one
+//! scope, for each client and namespace. A *scope* is a component and the later deployments of its
+//! name. The *namespace* is the session's key, or empty for a session that has none.
+//!
+//! For example, a process pays with the key `invoice-17` from a session in shard 1, and crashes. Its
+//! successor opens a session in shard 2, which has no such result, and sends the payment again. The
+//! bank's shard finds the row of the first claim, and answers with an [`Item::KeyRefusal`] that names
+//! the first session. The second one frees its pending result, and reports a `Conflict`.
+
+mod inheritance;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vatwork_types::{
+    ComponentId, SessionId,
+    keys::{KeyHash, UsedKey},
+};
+
+use crate::{
+    Kernel,
+    channels::frame::Item,
+    delivery::routing::create_failure,
+    identity::{HolderId, Message},
+    storage::{
+        rows::{Alarm, AlarmHandle},
+        schema::{KeyHorizonKey, KeyScopeKey, UnsentClaimKey, UsedKeyKey},
+    },
+};
+
+/// The least retention for other sessions. It starts when the message arrives, so it has to cover
+/// the time until the outcome too.
+const MIN_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// How long a row outlasts its retention, for repeats that are in transit then.
+const MAX_TRANSIT_TIME: Duration = Duration::from_secs(3600);
+/// Owns the alarms that remove the rows.
+pub const ALARM_HOLDER: HolderId = HolderId { is_session: true, ..HolderId::KERNEL };
+
+/// What a keyed message carries to its target's shard.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeyClaim {
+    pub hash: KeyHash,
+    /// The row to store. Its `unix_time_us` is that of the submission.
+    pub key: UsedKey,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoredKey {
+    key: UsedKey,
+    /// Removes this row.
+    alarm: AlarmHandle,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum KeyRefusal {
+    /// This session has sent a message with the key.
+    Used(SessionId),
+    /// The shard has removed a row whose retention included the submission's time.
+    TooOld,
+}
+
+fn get_retention(key: &UsedKey) -> Duration {
+    Duration::from_secs(key.retention_s.into()).max(MIN_RETENTION)
+}
+
+impl Kernel {
+    /// Stores `claim` for a message that is sure to be queued for `component`, of this shard. A message
+    /// that `has_awaited_promise` may be old without any fault, so its age is not checked.
+    pub(crate) fn claim_key(
+        &mut self,
+        component: ComponentId,
+        KeyClaim { hash, key }: KeyClaim,
+        has_awaited_promise: bool,
+    ) -> Result<(), KeyRefusal> {
+        let scope = self.get_key_scope(component);
+        match self.store.get(UsedKeyKey(scope, hash)).map(|stored| stored.key) {
+            // A session that has lost its result in any other way than by expiry must not run it again.
+            Some(stored)
+                if stored.origin != key.origin
+                    || key.unix_time_us <= stored.add_duration_s(stored.retention_s.into()) =>
+            {
+                return Err(KeyRefusal::Used(stored.session));
+            }
+            None if !has_awaited_promise && key.unix_time_us < self.get_key_horizon_us() => {
+                return Err(KeyRefusal::TooOld);
+            }
+            _ => {}
+        }
+        // The keys of a terminated component no longer change, so its successor can copy them.
+        if self.store.get_live_incarnation(HolderId::from_hosted(component)).is_some() {
+            let key = UsedKey { unix_time_us: self.now.unix_us, ..key };
+            self.store_key(scope, hash, key, get_retention(&key) + MAX_TRANSIT_TIME);
+        }
+        Ok(())
+    }
+
+    fn get_key_scope(&mut self, component: ComponentId) -> ComponentId {
+        self.store.get(KeyScopeKey(HolderId::from_hosted(component))).copied().unwrap_or(component)
+    }
+
+    /// The bound limits the effect of a leader whose clock was ahead.
+    fn get_key_horizon_us(&mut self) -> u64 {
+        let max_time_us = self.now.unix_us.saturating_sub(MAX_TRANSIT_TIME.as_micros() as u64);
+        self.store.get(KeyHorizonKey(())).map_or(0, |time_us| max_time_us.min(*time_us))
+    }
+
+    fn raise_key_horizon(&mut self, time_us: u64) {
+        if time_us > self.store.get(KeyHorizonKey(())).copied().unwrap_or(0) {
+            *self.store.get_slot(KeyHorizonKey(())) = Some(time_us);
+        }
+    }
+
+    fn store_key(&mut self, scope: ComponentId, hash: KeyHash, key: UsedKey, lifetime: Duration) {
+        let alarm = self.schedule_alarm(ALARM_HOLDER, lifetime, Alarm::RemoveUsedKey(scope, hash));
+        let slot = self.store.get_slot(UsedKeyKey(scope, hash));
+        if let Some(previous) = slot.replace(StoredKey { key, alarm }) {
+            self.cancel_alarm(ALARM_HOLDER, previous.alarm);
+        }
+    }
+
+    pub(crate) fn remove_used_key(&mut self, scope: ComponentId, hash: KeyHash) {
+        if let Some(StoredKey { key, .. }) = self.store.remove(UsedKeyKey(scope, hash)) {
+            self.raise_key_horizon(key.add_duration_s(get_retention(&key).as_secs()));
+        }
+    }
+
+    /// Keeps `claim` until the target of `message`, which has a `reply`, is an object.
+    pub(crate) fn attach_claim(&mut self, message: &Message, claim: KeyClaim) {
+        let reply = message.reply.expect("a keyed message in transit has a reply or a receipt");
+        self.store.insert(UnsentClaimKey(reply.promise), claim);
+    }
+
+    pub(crate) fn take_claim(&mut self, message: &Message) -> Option<KeyClaim> {
+        let reply = message.reply.filter(|_| message.sender.holder.is_session)?;
+        self.store.remove(UnsentClaimKey(reply.promise))
+    }
+
+    /// Like [`Self::receive_message`]. `message` has a `reply`, and its target has a component.
+    pub(crate) fn receive_keyed_message(&mut self, mut message: Box<Message>, claim: KeyClaim) {
+        let component = message.target.get_component().expect("the target is an object");
+        let has_awaited_promise = message.forward_count > 0;
+        let Err(refusal) = self.claim_key(component, claim, has_awaited_promise) else {
+            return self.receive_message(message);
+        };
+        // The receipt of a one-way message to an unsettled promise has been answered already.
+        let needs_dead_letter = has_awaited_promise && message.is_one_way();
+        let promise = message.reply.take().expect("a keyed message has a reply").promise;
+        match promise.shard == self.shard {
+            true => self.refuse_keyed_command(promise, refusal),
+            false => self.send_item(promise.shard, Item::KeyRefusal(promise, refusal)),
+        }
+        match needs_dead_letter {
+            true => self.return_to_sender(message, create_failure(REFUSAL_TEXT)),
+            false => self.release_message(&message),
+        }
+    }
+}
+
+pub const REFUSAL_TEXT: &str =
+    "the target may have received an earlier message with its idempotency key";

@@ -1,0 +1,299 @@
+//! A key runs at most once for each scope, client and namespace, whichever sessions send it.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use vatwork_types::keys::KeyInheritance;
+
+use super::*;
+
+const HOUR: Duration = Duration::from_secs(3600);
+const KEY: Option<&str> = Some("invoice");
+const DEAD_LETTERS_TAG: u8 = 8;
+const USED_KEYS_TAG: u8 = 236;
+const UNSENT_CLAIMS_TAG: u8 = 240;
+
+fn format_unnamed_key(index: u64) -> String {
+    format!("{SINGLE_USE_KEY_PREFIX}{index}")
+}
+
+fn open_with_root(
+    client: &mut Client,
+    shard: u32,
+    session_key: &str,
+    component: ComponentId,
+) -> (Process, Slot) {
+    let process = Process::open(client, shard, create_principal(2, "a"), session_key, 0);
+    (process, process.import_root(client, component))
+}
+
+fn add_with_key(
+    client: &mut Client,
+    shard: u32,
+    session_key: &str,
+    component: ComponentId,
+) -> Response {
+    let (mut process, root) = open_with_root(client, shard, session_key, component);
+    process.run_command(client, KEY, create_call(root, "add", 1))
+}
+
+fn is_key_conflict(response: &Response) -> bool {
+    matches!(response, Response::Refused(error @ RequestError::Conflict { .. }) if error.is_outcome_unknown())
+}
+
+#[track_caller]
+fn assert_conflict(response: Response) {
+    assert!(is_key_conflict(&response), "{response:?}");
+}
+
+fn advance_hours(client: &mut Client, hour_count: u64) {
+    for _ in 0..hour_count * 60 {
+        client.advance_time(HOUR / 60);
+        client.run_round();
+    }
+    client.run_until_idle();
+}
+
+fn count_rows(client: &mut Client, shard: u32, tag: u8) -> usize {
+    client.get_shard(shard).state.rows.borrow().range(vec![tag]..vec![tag + 1]).count()
+}
+
+/// Terminates `predecessor`, and spawns its successor in `shard` as `vatwork deploy` does.
+fn deploy_successor(client: &mut Client, predecessor: &Spawned, shard: u32) -> Spawned {
+    let component = client.identify_owner(predecessor.root);
+    client.call_method::<()>(
+        predecessor.admin,
+        TERMINATE,
+        TerminateArguments { reason: "".into() },
+    );
+    let (spawn_key, mut after) = (format!("after {component}"), None);
+    loop {
+        let query = |component| Query::UsedKeys { component, after };
+        let Report::UsedKeys(page) = client.query_owner(predecessor.root, query) else { panic!() };
+        after = page.keys.last().map(|record| record.hash);
+        let inheritance = KeyInheritance { spawn_key: spawn_key.clone(), page };
+        let response = client.run_request(shard, ShardRequest::InheritKeys(inheritance.into()));
+        assert_eq!(response, Response::Done);
+        if after.is_none() {
+            break;
+        }
+    }
+    let module = client.service_module;
+    from_value(&client.try_spawn_with_key(shard, module, (), Some(spawn_key)).unwrap())
+}
+
+#[test]
+fn key_runs_once_for_each_client_namespace_and_component() {
+    for (first_shard, second_shard) in [(1, 1), (1, 2), (2, 1), (2, 3)] {
+        let mut client = Client::new(3);
+        let [(_, component), (_, other_component)] =
+            [1, 1].map(|shard| spawn_component(&mut client, shard));
+        let mut add =
+            |shard, session_key: &str| add_with_key(&mut client, shard, session_key, component);
+        assert_eq!(add(first_shard, &format_unnamed_key(1)), create_total(1));
+        assert_conflict(add(second_shard, &format_unnamed_key(2)));
+        assert_conflict(add(1, &format_sessionless_key(component)));
+        assert_eq!(add(first_shard, "desk"), create_total(2));
+        match first_shard == second_shard {
+            true => assert_eq!(add(second_shard, "desk"), create_total(2)),
+            false => assert_conflict(add(second_shard, "desk")),
+        }
+        assert_eq!(add(second_shard, "other desk"), create_total(3));
+
+        let session_key = format_unnamed_key(3);
+        assert_eq!(add_with_key(&mut client, 1, &session_key, other_component), create_total(1));
+        let mut process = Process::open(&mut client, 1, create_principal(3, "b"), &session_key, 0);
+        let call = create_call(process.import_root(&mut client, component), "add", 1);
+        assert_eq!(process.run_command(&mut client, KEY, call), create_total(4));
+        client.run_until_idle();
+        client.audit_state();
+    }
+}
+
+#[test]
+fn conflict_names_the_session_that_has_the_result_and_is_not_stored() {
+    let mut client = Client::new(2);
+    let (service, component) = spawn_component(&mut client, 2);
+    let (mut first, root) = open_with_root(&mut client, 2, "desk", component);
+    assert_eq!(first.run_command(&mut client, KEY, create_send(root, "add", 1)), Response::Done);
+    let (mut second, root) = open_with_root(&mut client, 1, "desk", component);
+    let response = second.run_command(&mut client, KEY, create_send(root, "add", 1));
+    assert!(
+        format!("{response:?}").contains(&format!("session={}:", first.session)),
+        "{response:?}"
+    );
+    assert_conflict(response);
+    assert_eq!(list_sessions(&mut client)[0].result_count, 0);
+    assert_eq!(client.call_method::<u64>(service.root, "add", 0), 1);
+}
+
+#[test]
+fn keyed_call_in_the_shard_of_its_target_takes_one_commit() {
+    let mut client = Client::new(2);
+    let (_, component) = spawn_component(&mut client, 2);
+    let (mut process, root) = open_with_root(&mut client, 2, "desk", component);
+    client.run_until_idle();
+    let before = client.traffic;
+    assert_eq!(process.run_command(&mut client, KEY, create_call(root, "add", 1)), create_total(1));
+    assert_eq!(client.traffic.commit_count - before.commit_count, 1);
+    assert_eq!(client.traffic.frame_count, before.frame_count);
+}
+
+#[test]
+fn message_to_a_promise_is_checked_at_its_eventual_target_across_a_failover() {
+    for (shard, is_one_way) in [(1, false), (2, false), (1, true), (2, true)] {
+        let mut client = Client::new(2);
+        let (service, component) = spawn_component(&mut client, 1);
+        assert_eq!(
+            add_with_key(&mut client, 1, &format_unnamed_key(1), component),
+            create_total(1)
+        );
+        client.call_method::<()>(service.admin, SUSPEND, ());
+        let (mut process, root) =
+            open_with_root(&mut client, shard, &format_unnamed_key(2), component);
+        let (method, arguments) = ("echo".into(), to_value(root));
+        let call = Command::Call { target: root.0, method, arguments, names_promise: true };
+        let request_id = process.send_command(&mut client, None, call);
+        client.run_for(Duration::from_millis(50));
+        let Response::Accepted { promise: Some(promise), .. } = client.responses[&request_id][0]
+        else {
+            panic!("the call has no promise");
+        };
+        let create_command = if is_one_way { create_send } else { create_call };
+        let commands = [KEY, Some("new")].map(|key| (key, create_command(Slot(promise), "add", 1)));
+        for (key, command) in commands.clone() {
+            process.send_command(&mut client, key, command);
+        }
+        client.run_for(Duration::from_millis(50));
+        client.restart_leader(shard);
+        let request_ids =
+            commands.map(|(key, command)| process.send_command(&mut client, key, command));
+        client.run_for(Duration::from_millis(50));
+        client.call_method::<()>(service.admin, RESUME, ());
+        client.run_until_idle();
+        assert_eq!(client.call_method::<u64>(service.root, "add", 0), 2);
+        assert_eq!(is_key_conflict(&client.wait_for_response(request_ids[0])), !is_one_way);
+        assert_eq!(count_rows(&mut client, 1, DEAD_LETTERS_TAG), usize::from(is_one_way));
+        assert_eq!(count_rows(&mut client, shard, UNSENT_CLAIMS_TAG), 0);
+        client.audit_state();
+    }
+}
+
+#[test]
+fn repeat_that_is_delayed_until_its_key_is_removed_is_refused() {
+    let mut client = Client::new(2);
+    let (_, component) = spawn_component(&mut client, 1);
+    assert_eq!(add_with_key(&mut client, 1, &format_unnamed_key(1), component), create_total(1));
+    advance_hours(&mut client, 23);
+    let submission_time_us = client.now.unix_us;
+    assert_conflict(add_with_key(&mut client, 2, &format_unnamed_key(2), component));
+    advance_hours(&mut client, 3);
+    assert_eq!(count_rows(&mut client, 1, USED_KEYS_TAG), 0);
+    for shard in [1, 2] {
+        let (mut process, root) =
+            open_with_root(&mut client, shard, &format_unnamed_key(3), component);
+        process.options.submission_time_us = submission_time_us;
+        let response = process.run_command(&mut client, KEY, create_call(root, "add", 1));
+        assert_eq!(response, Response::Refused(RequestError::NoStoredResult));
+    }
+    assert_eq!(add_with_key(&mut client, 2, &format_unnamed_key(4), component), create_total(2));
+}
+
+#[test]
+fn key_that_a_forced_recovery_has_lost_does_not_run_again() {
+    let mut client = Client::new(2);
+    let (service, component) = spawn_component(&mut client, 1);
+    open_with_root(&mut client, 2, "desk", component);
+    client.run_until_idle();
+    let stale_state = client.copy_state(2);
+    assert_eq!(add_with_key(&mut client, 2, "desk", component), create_total(1));
+    client.force_recovery(2, stale_state);
+    client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
+    for (shard, steps) in client.plan_replacement_steps() {
+        client.load_replacement(shard, steps);
+    }
+    assert_conflict(add_with_key(&mut client, 2, "desk", component));
+    assert_eq!(client.call_method::<u64>(service.root, "add", 0), 1);
+}
+
+#[test]
+fn successor_in_any_shard_has_every_key_of_its_predecessors() {
+    let mut client = Client::new(2);
+    let (mut service, component) = spawn_component(&mut client, 1);
+    let keys = Vec::from_iter((0..600).map(|index| index.to_string()));
+    let send_keys = |client: &mut Client, index, component| {
+        let (mut process, root) = open_with_root(client, 1, &format_unnamed_key(index), component);
+        let send =
+            |key: &String| process.send_command(client, Some(key), create_call(root, "add", 1));
+        let request_ids = Vec::from_iter(keys.iter().map(send));
+        Vec::from_iter(request_ids.into_iter().map(|id| client.wait_for_response(id)))
+    };
+    assert_eq!(send_keys(&mut client, 0, component).pop(), Some(create_total(600)));
+    for (index, shard) in (1..).zip([1, 2, 2, 1]) {
+        service = deploy_successor(&mut client, &service, shard);
+        let component = client.identify_owner(service.root);
+        send_keys(&mut client, index, component).into_iter().for_each(assert_conflict);
+    }
+    advance_hours(&mut client, 26);
+    assert_eq!([1, 2].map(|shard| count_rows(&mut client, shard, USED_KEYS_TAG)), [0, 0]);
+}
+
+/// Each namespace and key adds another bit to the total, so a second run shows as a carry. Every pair
+/// is sent until the end, so the sum over all deployments must have each bit.
+#[test]
+fn key_runs_exactly_once_under_random_sessions_failovers_and_deployments() {
+    const KEY_COUNT: u64 = 10;
+    let namespaces = [None, Some("desk"), Some("other desk")];
+    for seed in 0..40 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut client = Client::new(3);
+        let mut service = client.spawn_service(random.random_range(1..=3));
+        let (mut total, mut session_count) = (0, 0);
+        // Two bits for each key keep a carry from reaching the next one.
+        let get_amount =
+            |namespace: usize, key: u64| 1_u64 << (2 * (namespace as u64 * KEY_COUNT + key));
+        let mut sent_amounts = BTreeSet::new();
+        for round in 0..4 {
+            let component = client.identify_owner(service.root);
+            let mut sessions = Vec::new();
+            for (namespace, shard) in
+                (0..namespaces.len()).flat_map(|index| (1..=3).map(move |shard| (index, shard)))
+            {
+                session_count += 1;
+                let key =
+                    namespaces[namespace].map_or(format_unnamed_key(session_count), str::to_owned);
+                sessions.push((namespace, open_with_root(&mut client, shard, &key, component)));
+            }
+            let mut submissions = Vec::new();
+            for _ in 0..40 {
+                let &(namespace, (mut process, root)) = sessions.choose(&mut random).unwrap();
+                let key = random.random_range(0..(4 + 2 * round));
+                let amount = get_amount(namespace, key);
+                let create_command = if key % 3 == 0 { create_send } else { create_call };
+                let command = create_command(root, "add", amount);
+                let operation = process.create_submission(Some(&key.to_string()), command);
+                process.send_operation(&mut client, operation.clone());
+                submissions.push((process, operation));
+                sent_amounts.insert(amount);
+                match random.random_range(0..10) {
+                    0 => client.restart_leader(random.random_range(1..=3)),
+                    1 => client.frames.clear(),
+                    2..5 => client.run_slice(random.random_range(1..=3)),
+                    _ => client.run_round(),
+                }
+            }
+            for (process, operation) in submissions {
+                let response = process.run_operation(&mut client, operation);
+                let has_run = matches!(response, Response::Settled(Ok(_)) | Response::Done);
+                assert!(has_run || is_key_conflict(&response), "seed={seed} response={response:?}");
+            }
+            client.run_for(Duration::from_millis(50));
+            total += client.call_method::<u64>(service.root, "add", 0);
+            assert_eq!(total, sent_amounts.iter().sum::<u64>(), "seed={seed} round={round}");
+            service = deploy_successor(&mut client, &service, random.random_range(1..=3));
+        }
+        client.run_until_idle();
+        client.audit_state();
+    }
+}
