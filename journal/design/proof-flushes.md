@@ -33,6 +33,7 @@ rejections, credit and lost shards, which the kernel's tests cover.
 | A proof that waits | In a held lane, woken by its flush or join. | 0.3 kept a monitor's proof outside the inbox, and polled with a timer. |
 | A probe that finds no location after the upgrade from 0.3 | Answers `Decided`, so its owner repeats it with back-off. | Storing it at the record needs a table and a wake-up. |
 | A long chain within one shard | The probe returns to its owner every 256 records. | The garbage queue would put a proof behind a clean-up. |
+| Many pending calls to one shard | One round trip of a flush serves all records of a creator in its own shard: 2 items for 80 calls. | A probe for each watch, as in the model, was built first: 160 items. |
 | Probes in a lost shard | The replacement tells each survivor to repeat them. | A timeout would add items to the outbox of every unavailable shard. |
 
 ## What the model did not show

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use vatwork_types::{MonotonicTime, ShardId};
 
 use super::{
-    probes::{Answer, WatchProbe},
+    probes::{Answer, RoundTrip, WatchProbe},
     watches::WatchKey,
 };
 use crate::{
@@ -111,6 +111,9 @@ struct Flush {
     awaited: BTreeMap<PromiseId, AwaitedPromise>,
     /// When to probe elements of `awaited`.
     probe_times: BTreeSet<(MonotonicTime, PromiseId)>,
+    /// The round trips from the records in this shard, each with the further elements of `awaited` whose probes
+    /// wait for it. `None` once it has ended.
+    round_trips: BTreeMap<RoundTrip, Option<Vec<PromiseId>>>,
 }
 
 #[derive(Default)]
@@ -194,6 +197,7 @@ impl Kernel {
             flush
                 .probe_times
                 .extend(flush.awaited.keys().map(|promise| (self.now.monotonic, *promise)));
+            flush.round_trips.clear();
             components.insert(component);
         }
         components.into_iter().for_each(|component| self.wake_task(get_flush_task(component)));
@@ -250,8 +254,10 @@ impl Kernel {
         flushes.flush_count += 1;
         let id = FlushId { kind, epoch: self.names.get_epoch(), number: flushes.flush_count };
         let ticket = flushes.requested.remove(&key).expect("flush is requested");
-        let (awaited, probe_times) = Default::default();
-        flushes.running.insert(key, Flush { id, ticket, cursor, awaited, probe_times });
+        let (awaited, probe_times, round_trips) = Default::default();
+        flushes
+            .running
+            .insert(key, Flush { id, ticket, cursor, awaited, probe_times, round_trips });
         true
     }
 
@@ -358,6 +364,38 @@ impl Kernel {
         if let Some(state) = flush.and_then(|(_, flush)| flush.awaited.get_mut(&probe.awaited)) {
             state.probed_shard = Some(probe.get_destination());
         }
+    }
+
+    /// Returns `probe`, unless it waits because another probe of its flush is making the same `trip`.
+    pub(super) fn share_round_trip(
+        &mut self,
+        probe: Box<WatchProbe>,
+        trip: RoundTrip,
+    ) -> Option<Box<WatchProbe>> {
+        let Some((_, flush)) = self.find_probing_flush(&probe) else { return Some(probe) };
+        let Some(Some(waiting_promises)) = flush.round_trips.get_mut(&trip) else {
+            flush.round_trips.insert(trip, Some(Vec::new()));
+            return Some(probe);
+        };
+        let state = flush.awaited.get_mut(&probe.awaited)?;
+        waiting_promises.push(probe.awaited);
+        state.returned_probe = Some(probe);
+        None
+    }
+
+    /// `probe` has returned to a record in this shard.
+    pub(super) fn end_round_trip(&mut self, probe: &WatchProbe, trip: RoundTrip) {
+        let now = self.now.monotonic;
+        let Some((component, flush)) = self.find_probing_flush(probe) else { return };
+        let waiting_promises = flush.round_trips.insert(trip, None).flatten().unwrap_or_default();
+        flush.probe_times.extend(waiting_promises.into_iter().map(|promise| (now, promise)));
+        self.wake_task(get_flush_task(component));
+    }
+
+    /// Whether any probe of the same flush has made `trip` from this shard.
+    pub(super) fn has_round_trip_ended(&mut self, probe: &WatchProbe, trip: RoundTrip) -> bool {
+        let flush = self.find_probing_flush(probe);
+        flush.is_some_and(|(_, flush)| flush.round_trips.get(&trip) == Some(&None))
     }
 
     pub(super) fn receive_answer(&mut self, probe: Box<WatchProbe>, answer: Answer) {

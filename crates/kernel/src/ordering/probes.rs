@@ -31,12 +31,22 @@ pub(super) enum Answer {
     Interrupted,
 }
 
+/// A round trip from a record to the `shard` that holds its resolver. It follows that shard's reports, and its
+/// results for the promises of `creator`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct RoundTrip {
+    pub shard: ShardId,
+    creator: HolderId,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum Leg {
     /// To the record of `current`.
     Record,
-    /// To the shard that holds the resolver of `current`, a promise of `creator`.
-    Holder { shard: ShardId, creator: HolderId },
+    /// To the shard that holds the resolver of `current`.
+    Holder(RoundTrip),
+    /// From that shard to the record of `current`.
+    Return(RoundTrip),
     /// To the owner.
     Answer(Answer),
 }
@@ -78,8 +88,8 @@ impl WatchProbe {
     /// The shard in which the probe takes its next step.
     pub fn get_destination(&self) -> ShardId {
         match self.leg {
-            Leg::Record => self.current.shard,
-            Leg::Holder { shard, .. } => shard,
+            Leg::Record | Leg::Return(_) => self.current.shard,
+            Leg::Holder(trip) => trip.shard,
             Leg::Answer(_) => self.owner.shard,
         }
     }
@@ -117,13 +127,16 @@ impl Kernel {
         while probe.get_destination() == self.shard {
             probe.leg = match probe.leg {
                 Leg::Answer(answer) => return self.receive_answer(probe, answer),
-                Leg::Holder { shard, creator } => {
-                    probe.passed_shards.push(shard);
-                    probe.leg = Leg::Record;
-                    let (peer, destination) = (probe.current.shard, Destination::Results(creator));
-                    if peer != self.shard {
-                        return self.send_behind_flows(peer, destination, Item::WatchProbe(probe));
-                    }
+                Leg::Holder(trip) if probe.current.shard == self.shard => Leg::Return(trip),
+                Leg::Holder(trip) => {
+                    probe.leg = Leg::Return(trip);
+                    let (peer, destination) =
+                        (probe.current.shard, Destination::Results(trip.creator));
+                    return self.send_behind_flows(peer, destination, Item::WatchProbe(probe));
+                }
+                Leg::Return(trip) => {
+                    self.end_round_trip(&probe, trip);
+                    probe.passed_shards.push(trip.shard);
                     Leg::Record
                 }
                 Leg::Record if record_count == MAX_STEP_RECORD_COUNT => {
@@ -136,6 +149,10 @@ impl Kernel {
             };
         }
         self.record_probed_shard(&probe);
+        if let Leg::Holder(trip) = probe.leg {
+            let Some(unshared_probe) = self.share_round_trip(probe, trip) else { return };
+            probe = unshared_probe;
+        }
         self.send_item(probe.get_destination(), Item::WatchProbe(probe));
     }
 
@@ -164,7 +181,10 @@ impl Kernel {
             {
                 answer(false)
             }
-            Some(Location::HeldIn(shard)) => Leg::Holder { shard, creator },
+            Some(Location::HeldIn(shard)) => match (RoundTrip { shard, creator }) {
+                trip if self.has_round_trip_ended(probe, trip) => answer(false),
+                trip => Leg::Holder(trip),
+            },
             Some(Location::WaitsFor(next)) => {
                 probe.hop_count = probe.hop_count.saturating_add(1);
                 if probe.hop_count.is_power_of_two()

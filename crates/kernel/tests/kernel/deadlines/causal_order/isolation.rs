@@ -81,9 +81,9 @@ fn cost_of_a_private_proof_does_not_grow_with_its_receivers_watches() {
 }
 
 #[test]
-fn proof_that_is_not_private_costs_a_round_trip_for_each_unsettled_watch() {
+fn proof_that_is_not_private_costs_one_round_trip_for_all_calls_that_a_shard_holds() {
     let [idle, busy] = [0, 80].map(|watch_count| measure_exit(4, watch_count, false));
-    assert_eq!(busy.item_count - idle.item_count, 2 * 80);
+    assert_eq!(busy.item_count - idle.item_count, 2);
 }
 
 #[test]
@@ -110,6 +110,32 @@ fn unreachable_shard_delays_a_proof_only_if_it_may_hold_a_result_of_that_compone
         scenario.client.broken_links.clear();
         assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
         assert_eq!(scenario.client.inspect_owner(escrow.root).wait, None);
+    }
+}
+
+/// The escrow's calls share a round trip to the hub's shard, where one of them follows the bank's answer.
+#[test]
+fn proof_follows_each_result_that_its_shared_round_trip_finds_elsewhere() {
+    for passed_index in 0..3 {
+        let mut scenario = Scenario::with_shards(5);
+        let [escrow, bank, relay] = [2, 4, 5].map(|shard| scenario.spawn_peer(shard));
+        scenario.escrow = escrow;
+        let hubs = [3; 3].map(|shard| scenario.spawn_peer(shard));
+        hubs.iter()
+            .for_each(|hub| scenario.call(escrow.root, "call_and_watch", (hub.root, RESULT)));
+        let [answer, payment] = [bank, relay].map(|decider| scenario.create_promise(decider.root));
+        let monitor = scenario.create_monitor(bank);
+        scenario.call(escrow.root, "watch_each", vec![(monitor, PROOF)]);
+        scenario.client.run_until_idle();
+        scenario.client.broken_links.extend([(3, 2), (5, 3)]);
+        scenario.call(hubs[passed_index].root, "follow", payment);
+        scenario.call(relay.root, "follow", answer);
+        scenario.resolve_and_terminate(bank);
+        scenario.client.run_for(LONG_OUTAGE);
+        scenario.client.broken_links.remove(&(3, 2));
+        scenario.client.run_for(LONG_OUTAGE);
+        scenario.client.broken_links.clear();
+        assert_eq!(scenario.read_labels(), [RESULT, PROOF], "passed_index={passed_index}");
     }
 }
 
