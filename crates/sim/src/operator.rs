@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatwork_abi::{
     Value,
-    services::{DISCARD_DEAD_LETTER, DeadLetterArguments, RESUME},
+    services::{DISCARD_DEAD_LETTER, DeadLetterArguments, RESUME, TERMINATE, TerminateArguments},
 };
 use vatwork_native_engine::to_value;
 use vatwork_types::{
@@ -121,6 +121,42 @@ impl Simulation {
             RESUME,
             suspended.map(|summary| (summary.component, Value::null())).collect(),
         );
+    }
+
+    /// Terminates each component in which a proof waits for a join. A random join can stay incomplete for ever.
+    pub fn terminate_blocked_components(&mut self) {
+        let summaries = self.list_components().into_iter();
+        let mut calls = Vec::new();
+        for ComponentSummary { component, .. } in
+            summaries.filter(|summary| summary.queued_event_count > 0)
+        {
+            let queries =
+                [Query::Component { component }, Query::Logs { component, after: None, limit: 1 }];
+            let reports =
+                self.execute_queries(queries.into_iter().map(|query| (component.shard, query)));
+            let [Report::Component(details), Report::Logs(records)] = &reports[..] else {
+                panic!("expected a component and its log, but got reports={reports:?}");
+            };
+            if !details.wait.as_ref().is_some_and(|wait| wait.starts_with("the incomplete join")) {
+                continue;
+            }
+            if !self.workload.has_lost_commits {
+                let actor = self
+                    .workload
+                    .modules
+                    .recorder
+                    .borrow()
+                    .get_logging_component(&records[0].message);
+                let model = &mut self.workload.model;
+                assert!(
+                    model.has_pending_join(actor),
+                    "component={component} has no join, but {details:?}"
+                );
+                model.get_component_mut(actor).is_termination_requested = true;
+            }
+            calls.push((component, to_value(TerminateArguments { reason: "blocked".into() })));
+        }
+        self.call_admins(TERMINATE, calls);
     }
 
     /// Discards one page for each component, and returns how many that was in all.

@@ -23,6 +23,8 @@ use crate::{
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a cluster that has lost a disk gets to repair itself before an operator looks at it.
 pub const OPERATOR_DELAY: Duration = Duration::from_secs(40);
+/// How long a cluster may have pending work before an operator looks for joins that hold proofs.
+const JOIN_REVIEW_DELAY: Duration = Duration::from_secs(15);
 const MAX_DEAD_LETTER_PAGE_COUNT: u32 = 20;
 
 impl Simulation {
@@ -157,6 +159,7 @@ impl Simulation {
 
     fn wait_until_idle(&mut self) {
         let mut previous_idle_count = None;
+        let mut review_time = self.workload.cluster.time + JOIN_REVIEW_DELAY;
         self.wait_while(|simulation| {
             let wait_reason = simulation.find_pending_work();
             // A timer can fire, and its work can drain, between two checks.
@@ -168,6 +171,10 @@ impl Simulation {
                 // next step. Every such cut would therefore expire.
                 if !simulation.workload.is_task_running(BACKUP_TASK_NAME) {
                     simulation.resume_components();
+                    if simulation.workload.cluster.time >= review_time {
+                        simulation.terminate_blocked_components();
+                        review_time = simulation.workload.cluster.time + JOIN_REVIEW_DELAY;
+                    }
                 }
                 simulation.add_missing_node();
             }

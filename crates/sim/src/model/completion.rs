@@ -1,7 +1,7 @@
 //! What must have happened by the end of a run.
 
 use rustc_hash::FxHashSet;
-use vatwork_checker::Event;
+use vatwork_checker::{Actor, Event};
 
 use super::{
     Identity, Model, PromiseId,
@@ -25,6 +25,13 @@ impl Model {
         message
             .map(|message| format!("{message:?}"))
             .or(watcher.map(|watcher| format!("{watcher:?}")))
+    }
+
+    /// Whether `component` has a watcher of several promises whose handler has not run.
+    pub fn has_pending_join(&self, component: Actor) -> bool {
+        self.watchers
+            .values()
+            .any(|watcher| watcher.component == component && watcher.promises.len() > 1)
     }
 
     /// `stored_ids` are the messages in the rows of an idle cluster. A one-way message that was not

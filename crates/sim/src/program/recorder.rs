@@ -43,6 +43,8 @@ pub struct Recorder {
     pub finished_steps: Vec<u32>,
     /// In the order in which they ended. `None` once committed.
     executions: Vec<Option<Execution>>,
+    /// The component of each element of `executions`.
+    components: Vec<Actor>,
     /// The executions before this index ran on an earlier cluster. A restore copies their markers.
     first_own_index: u32,
     committed_ids: FxHashSet<u32>,
@@ -62,8 +64,15 @@ impl Recorder {
     /// Returns the text that the guest must log as its last syscall.
     pub(super) fn add_execution(&mut self, execution: Execution) -> String {
         self.finished_steps.extend(execution.get_input().map(|input| Step::from_value(input).id));
+        self.components.push(execution.component);
         self.executions.push(Some(execution));
         Marker::EXECUTION.format_id(self.executions.len() as u32 - 1)
+    }
+
+    /// The component that has written the log record with `message`.
+    pub fn get_logging_component(&self, message: &str) -> Actor {
+        let index = Marker::EXECUTION.find_ids(message.as_bytes()).next();
+        self.components[index.expect("each log record names its execution") as usize]
     }
 
     pub fn count_uncommitted_executions(&self) -> usize {
