@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 CLIENT_PORT, PEER_PORT, PROXIED_PEER_PORT = 21400, 21401, 21402
+RECOVERY_PREVIEW_COUNT = 10
 MAX_NODE_COUNT = 24
 
 
@@ -202,6 +203,16 @@ class Cluster:
         flags = ["--replaces", self._deployed_components[name]] if name in self._deployed_components else []
         report = await self.query_json("deploy", name, module, *arguments, *flags)
         self._deployed_components[name] = report["component"]
+        return report
+
+    async def recover_cluster(self, lost_nodes: Iterable[int] = ()) -> Any:
+        """Runs `cluster recover` once the remaining nodes answer, and adopts the token that it may have written."""
+        flags = [f"--lost-nodes={node}" for node in lost_nodes]
+        for _ in range(RECOVERY_PREVIEW_COUNT):
+            if (await self.run_command("cluster", "recover", *flags)).exit_code == 0:
+                break
+        report = await self.query_json("cluster", "recover", *flags, "--accept-data-loss")
+        self.token = tomllib.loads(self.config_path.read_text())["token"]
         return report
 
     async def get_status(self) -> dict | None:

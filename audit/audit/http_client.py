@@ -18,6 +18,7 @@ class HttpClient:
         self.cluster = cluster
         self.tls_context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
         self.refusal_count = 0
+        self._token = token
         self._generator = random.Random(0)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self.tls_context, limit=0),
@@ -32,11 +33,13 @@ class HttpClient:
     ) -> tuple[int, dict]:
         """Returns `(status, body)` of one attempt at `node`, by default a random one. Status 0 is a transport error."""
         node = node or self._generator.choice(self.cluster.list_reachable_nodes() or self.cluster.nodes)
+        # A recovery of the control group replaces the cluster's token.
+        headers = {"Authorization": f"Bearer {self._token or self.cluster.token}"}
         try:
             async with self._session.post(
                 f"https://{self.cluster.get_host(node)}:{CLIENT_PORT}/v1/{path}",
                 data=None if body is None else json.dumps(body),
-                headers={"Idempotency-Key": key} if key else {},
+                headers=headers | ({"Idempotency-Key": key} if key else {}),
                 timeout=aiohttp.ClientTimeout(total=timeout_s),
             ) as response:
                 return response.status, json.loads(await response.read() or "{}")

@@ -112,7 +112,7 @@ Release 0.3 fixed faults one at a time. This is each fix with its cost in availa
 | Damage that erases the end of a log is reported, by a sole voter also after a power loss. | The new file `store/log/synced-position`, and one buffered write for each sync. A sole voter syncs twice for each commit, which was not measured. |
 | A leader's free disk space limits the log that it retains, and the log that waits for truncation. A few idle entries no longer retain old segments. | On a nearly full disk: earlier snapshots, more flushes, and commits that wait for a flush. Up to 1/16 more log writes. |
 | The scrub no longer fills a nearly full disk with obsolete files, and the storage quota leaves space for the compactions that are due. | Under heavy writes near a full disk, growth waits earlier. |
-| When two forced survivors of one shard meet, neither is deleted: one serves, and the other is [fenced](../../docs/operations.md#two-histories-of-one-shard). | One new peer message. An operator must wipe the fenced node. |
+| When two forced survivors of one shard meet, neither is deleted: one serves, and the other is fenced. | One new peer message. An operator must wipe the fenced node. |
 | A fence survives restarts, and `cluster status` warns of every fenced replica. | One metadata value in the log. After a fenced history is chosen, its other nodes must be wiped too. |
 | A forced group fences returning voters even while it lacks a quorum or one of its followers is recovering. | The shard is unavailable until that group has a quorum. |
 | The cluster map records each forced recovery. Voters that return without the survivor no longer serve, and of two survivors the later one prevails. | A forced shard waits up to 3 s for the control group. A restarted node serves once its peers have answered or timed out, after at most 3 s. If a survivor is lost, its shard needs another `force-recover`. |

@@ -194,7 +194,7 @@ async def run_latent_corruption(context: Context) -> None:
     if await observe_outage(context, "after_disk_replacement"):
         await vouch_for_nodes(context)
         if await observe_outage(context, "after_vouch"):
-            return  # Only `force-recover --accept-data-loss` remains.
+            return  # Only `cluster recover --accept-data-loss` remains.
     await context.finish_and_check()
 
 

@@ -270,8 +270,8 @@ async def run_concurrent_deploys(context: Context) -> None:
 
 
 @register_scenario("clients")
-async def run_keys_after_force_recover(context: Context) -> None:
-    """Two of three nodes are lost while idle; after `force-recover`, a client repeats its key."""
+async def run_keys_after_recovery(context: Context) -> None:
+    """Two of three nodes are lost while idle; after `cluster recover`, a client repeats its key."""
     await context.set_up(3, shard_count=1)
     cluster, http = context.cluster, context.workload.http
     path, body = "components/recorder-1/call/append_operation", {"id": "payment-17"}
@@ -280,9 +280,7 @@ async def run_keys_after_force_recover(context: Context) -> None:
     context.record_fault("nodes 2 and 3 are lost permanently")
     await asyncio.gather(cluster.stop_node(2), cluster.stop_node(3))
     await asyncio.sleep(2)
-    for shard in (0, 1):
-        result = await cluster.run_command("cluster", "force-recover", shard, 1, "--accept-data-loss")
-        context.log_event(f"force-recover shard={shard}: {result.stdout.strip()} {result.stderr}")
+    context.log_event(f"cluster recover: {await cluster.recover_cluster([2, 3])}")
     await asyncio.sleep(3)
     async with asyncio.timeout(60):
         context.log_event(f"repeated response: {await http.send_until_answered(path, body, 'payment-17')}")

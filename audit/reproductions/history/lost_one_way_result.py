@@ -44,12 +44,7 @@ async def judge_run():
             for node in lost_nodes:
                 await cluster.stop_node(node)
             cluster.start_node(survivor)
-            for _ in range(40):
-                await asyncio.sleep(1)
-                if not (
-                    await cluster.run_command("cluster", "force-recover", 2, survivor, "--accept-data-loss")
-                ).exit_code:
-                    break
+            await cluster.recover_cluster(lost_nodes)
             for _ in range(40):
                 await asyncio.sleep(1)
                 if "replace-shards" in (await cluster.run_command("cluster", "status")).stdout:

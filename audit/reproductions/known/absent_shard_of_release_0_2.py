@@ -4,7 +4,7 @@
 
 Under release 0.2 a component calls a reference to a shard that does not exist. After the upgrade a backup, its recount
 and its restore must succeed, and so must a backup of the restored cluster.
-With `--force`, the component's shard instead loses two replicas, and must serve after `force-recover`.
+With `--force`, the component's shard instead loses two replicas, and must serve after `cluster recover`.
 The control uses the correct ID.
 """
 
@@ -53,9 +53,7 @@ def reproduce():
     time.sleep(3)
     for node in (2, 3):
         cluster.stop_node(node)
-    for shard in (0, 1):
-        command = ("cluster", "force-recover", shard, 1, "--accept-data-loss")
-        assert wait_until(lambda command=command: cluster.run_command(*command).exit_code == 0, 20, 1)
+    cluster.recover_cluster([2, 3])
     is_serving = wait_until(
         lambda: cluster.run_command("call", "caller", "get_price", "--timeout", 3).exit_code == 0, 12
     )

@@ -2,7 +2,7 @@
 """A backup never holds an effect without its cause, even if a shard has diverged in a forced recovery.
 
 The payer's leader is cut off with an uncommitted payment of 1. Its successor commits a payment of 100, and is then
-lost with the third replica. `force-recover` of the old leader leaves the shard unavailable, so `backup` must fail.
+lost with the third replica. `cluster recover` of the old leader leaves the shard unavailable, so `backup` must fail.
 The control forces a replica that has the committed payment.
 """
 
@@ -36,8 +36,7 @@ def reproduce():
     survivor = followers[0] if IS_CONTROL else leader
     cluster.block_directions([])
     cluster.start_node(survivor)
-    command = ("cluster", "force-recover", 2, survivor, "--accept-data-loss")
-    assert wait_until(lambda: cluster.run_command(*command).exit_code == 0, 30, 1)
+    cluster.recover_cluster(set(shard["replicas"]) - {survivor})
     has_diverged = wait_until(lambda: "lost epoch" in cluster.run_command("cluster", "status").stdout, 8, 0.5)
     cluster.print_status()
     assert has_diverged != IS_CONTROL, f"has_diverged={has_diverged}"

@@ -1,13 +1,6 @@
 # test: pass
-# test: fail --paused
-# known issue: Lost data and wrong answers
-# trigger: Voters that were only paused or cut off run on after `force-recover`, or voters that had replaced the
-#   survivor restart. They reach neither the running survivor nor a node whose map records the recovery
-# effect: They acknowledge writes that are then lost. This is [inherent](journal/bugs/returning-voters.md). If the
-#   control group was down throughout, their history can [prevail](journal/bugs/restart-reverses-fence.md) over a
-#   restarting survivor or follower, which is fenced.
-# avoid: Stop their processes before you force the shard, and wipe them before they start again.
-"""Two voters return after `force-recover` from the third, and reach it only later. No acknowledged write may be lost.
+# test: pass --paused
+"""Two voters return after `cluster recover` has left the third, and reach it only later. No acknowledged write may be lost.
 
 They restart on their old disks. With `--paused` their processes were only paused. In the control they do not return.
 """
@@ -27,9 +20,8 @@ def reproduce():
     time.sleep(3)  # Each node stores the cluster map.
     for node in LOST_NODES:
         (cluster.pause_node if is_paused else cluster.stop_node)(node)
-    for shard in (0, 1):
-        command = ("cluster", "force-recover", shard, SURVIVOR, "--accept-data-loss")
-        assert wait_until(lambda command=command: cluster.run_command(*command).exit_code == 0, 60, 1)
+    tokens = dict.fromkeys(LOST_NODES, cluster.token)  # The recovery revokes it.
+    cluster.recover_cluster(LOST_NODES)
     assert wait_until(lambda: cluster.send_http(SURVIVOR, PATH, {"amount": 0})[0] == 200, 60)
     cluster.partition_nodes([SURVIVOR])
     for node in () if IS_CONTROL else LOST_NODES:
@@ -37,7 +29,10 @@ def reproduce():
     for _ in range(2):
         deadline = time.monotonic() + 5
         while time.monotonic() < deadline:
-            responses = [cluster.send_http(node, PATH, {"amount": 1}, timeout_s=1) for node in cluster.nodes]
+            responses = [
+                cluster.send_http(node, PATH, {"amount": 1}, token=tokens.get(node), timeout_s=1)
+                for node in cluster.nodes
+            ]
             totals += [body["result"] for status, body in responses if status == 200]
             time.sleep(0.2)
         cluster.block_directions([])

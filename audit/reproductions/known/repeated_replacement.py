@@ -43,8 +43,9 @@ def reproduce():
         cluster.restore_disk(node, copy)
         cluster.start_node(node)
     time.sleep(3)
-    for shard_id, node in zip(lost_ids, survivors, strict=False):
-        print(cluster.run_command("cluster", "force-recover", shard_id, node, "--accept-data-loss", "--timeout", 5))
+    # Each survivor stays its shard's only voter, so that its pause stops the shard.
+    cluster.query_json("cluster", "set-replicas", 1, "--no-wait")
+    cluster.recover_cluster(set(lost[0]["replicas"] + lost[1]["replicas"]) - set(survivors))
     time.sleep(3)
     cluster.print_status()
     command = ["cluster", "replace-shards", *lost_ids, "--accept-data-loss", "--timeout", 20]
@@ -65,9 +66,6 @@ def reproduce():
     cluster.stop_node(survivors[0])
     cluster.start_node(survivors[0])
     time.sleep(5)
-    # A restarted sole voter waits for the lost nodes.
-    print(cluster.run_command("cluster", "vouch", survivors[0], "--accept-data-loss"))
-    time.sleep(3)
     cluster.print_status()
     print(result := cluster.run_command(*command))
     has_timeout = "did not answer" in result.stderr

@@ -17,8 +17,7 @@ def lose_shard(cluster, write_across_shards):
     write_across_shards()
     cluster.stop_nodes(lost_nodes)
     cluster.start_node(survivor)
-    command = ["cluster", "force-recover", 2, survivor, "--accept-data-loss"]
-    assert wait_until(lambda: cluster.run_command(*command).returncode == 0, 30, 1)
+    cluster.recover_cluster(lost_nodes)
     assert wait_until(lambda: "replace-shards" in cluster.run_command("cluster", "status").stdout, 30)
     cluster.query_json("cluster", "replace-shards", 2, "--accept-data-loss")
 

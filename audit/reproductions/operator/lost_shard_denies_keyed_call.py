@@ -1,7 +1,7 @@
 # test: pass
 """The repeat of a keyed call that ran must not get a definite failure while its shard waits for `replace-shards`.
 
-The call runs in a shard that then loses its majority. After `force-recover` it is repeated over HTTP at each node.
+The call runs in a shard that then loses its majority. After `cluster recover` it is repeated over HTTP at each node.
 In the control the survivor lacks no commit, so the shard serves.
 """
 
@@ -31,8 +31,7 @@ def run_scenario():
     cluster.stop_nodes(lost_nodes)
     if not IS_CONTROL:
         cluster.start_node(survivor)
-    command = ("cluster", "force-recover", LOST_SHARD, survivor, "--accept-data-loss")
-    assert wait_until(lambda: cluster.run_command(*command).returncode == 0, 30, 1)
+    cluster.recover_cluster(lost_nodes)
     if not IS_CONTROL:
         assert wait_until(lambda: "replace-shards" in cluster.run_command("cluster", "status").stdout, 30)
 

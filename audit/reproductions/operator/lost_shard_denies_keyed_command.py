@@ -2,7 +2,7 @@
 # test: pass --fetch
 """A keyed call that ran must not read as having no effect while its shard waits for `replace-shards`.
 
-The call runs in a shard that then loses its majority. After `force-recover`, `vatwork call --idempotency-key` repeats it.
+The call runs in a shard that then loses its majority. After `cluster recover`, `vatwork call --idempotency-key` repeats it.
 With --fetch it is an HTTP call, whose result is fetched at each node. In the control the survivor lacks no commit.
 """
 
@@ -41,9 +41,7 @@ def run_scenario():
     cluster.stop_nodes(lost_nodes)
     if not IS_CONTROL:
         cluster.start_node(survivor)
-    for forced_shard in [LOST_SHARD] if IS_FETCH else [0, LOST_SHARD]:
-        command = ("cluster", "force-recover", forced_shard, survivor, "--accept-data-loss")
-        assert wait_until(lambda command=command: cluster.run_command(*command).returncode == 0, 30, 1)
+    cluster.recover_cluster(lost_nodes)
     if not IS_CONTROL:
         assert wait_until(lambda: "replace-shards" in cluster.run_command("cluster", "status").stdout, 30)
 

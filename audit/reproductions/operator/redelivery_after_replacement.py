@@ -32,11 +32,7 @@ def run_scenario():
     assert wait_until(lambda: cluster.call_method("payer", "get_log"), 20)
     cluster.stop_nodes(lost_nodes)
     cluster.start_node(survivor)
-    assert wait_until(
-        lambda: cluster.run_command("cluster", "force-recover", 2, survivor, "--accept-data-loss").returncode == 0,
-        30,
-        1,
-    )
+    cluster.recover_cluster(lost_nodes)
     assert wait_until(lambda: "replace-shards" in cluster.run_command("cluster", "status").stdout, 30)
     cluster.query_json("cluster", "replace-shards", 2, "--accept-data-loss")
 

@@ -25,9 +25,7 @@ def lose_shard(cluster):
     assert wait_until(lambda: "lost" in cluster.call_method("ledger", "get_log"), 20)
     cluster.stop_nodes(lost_nodes)
     cluster.start_node(survivor)
-    for shard_id in (0, LOST_SHARD):
-        command = ("cluster", "force-recover", shard_id, survivor, "--accept-data-loss")
-        assert wait_until(lambda command=command: cluster.run_command(*command).returncode == 0, 30, 1)
+    cluster.recover_cluster(lost_nodes)
     assert wait_until(lambda: "replace-shards" in cluster.run_command("cluster", "status").stdout, 30)
     cluster.query_json("cluster", "replace-shards", LOST_SHARD, "--accept-data-loss")
     assert wait_until(lambda: cluster.run_command("cluster", "status").returncode == 0, 30)

@@ -6,7 +6,7 @@
 The call completes long before the loss, so the forced survivor's replica has its key. The application then repeats
 it as docs/python.md describes. With `--http` the session is a keyed HTTP session, and
 with `--cli` that of `vatwork call --idempotency-key`.
-In the control the survivor lacks no commit, so the shard serves after `force-recover` and is not replaced.
+In the control the survivor lacks no commit, so the shard serves after `cluster recover` and is not replaced.
 """
 
 import sys
@@ -53,9 +53,7 @@ def lose_shard(cluster):
         assert wait_until(lambda: "lost commit" in cluster.call_method("ledger", "get_log"), 20)
     cluster.stop_nodes(lost_nodes)
     cluster.start_node(survivor)
-    for shard_id in (0, LOST_SHARD):
-        command = ("cluster", "force-recover", shard_id, survivor, "--accept-data-loss")
-        assert wait_until(lambda command=command: cluster.run_command(*command).returncode == 0, 30, 1)
+    cluster.recover_cluster(lost_nodes)
     if not IS_CONTROL:
         assert wait_until(lambda: "replace-shards" in cluster.run_command("cluster", "status").stdout, 30)
         print(cluster.run_command("cluster", "replace-shards", LOST_SHARD, "--accept-data-loss").stdout)

@@ -32,8 +32,7 @@ def run_scenario():
     cluster.stop_nodes(lost_nodes)
     for node in {survivor, *payee_shard["replicas"]} - set(cluster.processes):
         cluster.start_node(node)
-    command = ("cluster", "force-recover", 2, survivor, "--accept-data-loss")
-    assert wait_until(lambda: cluster.run_command(*command).returncode == 0, 30, 1)
+    cluster.recover_cluster(lost_nodes)
     assert wait_until(lambda: "replace-shards" in cluster.run_command("cluster", "status").stdout, 30)
     cluster.query_json("cluster", "replace-shards", 2, "--accept-data-loss")
     print(cluster.run_command("dead-letters", "c2.0.0").stdout)

@@ -4,7 +4,7 @@
 #   demotion committed
 # effect: The shard has no leader. This is [inherent](journal/bugs/recreated-voter.md): two of the follower's three
 #   voters are faulty.
-# avoid: Start the dead node, or run `cluster force-recover` from the follower.
+# avoid: Start the dead node, or run `cluster recover`.
 """Once a dead voter's demotion has committed, the group must survive the loss of its leader's disk without an operator.
 
 Node 3 dies, and the replica count drops to 2. Node 1 is killed as soon as it has applied a demotion, before node 2

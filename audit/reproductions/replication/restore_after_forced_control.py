@@ -10,20 +10,19 @@ from harness import IS_CONTROL, PromiseViolation, deploy_counter, open_cluster, 
 
 
 async def run_scenario() -> str:
-    async with open_cluster(3, shard_count=1) as (source, source_http):
+    async with open_cluster(3, shard_count=1) as (source, _):
         if not IS_CONTROL:
             for node in (1, 2):
                 await source.stop_node(node)
-            await asyncio.sleep(4)
-            for shard in (0, 1):
-                await source.query_json("cluster", "force-recover", shard, 3, "--accept-data-loss")
             for node in (1, 2):
                 source.wipe_node(node)
                 source.start_node(node)
+            await asyncio.sleep(4)
+            await source.recover_cluster()
             await require_healthy(source)
         added_shards = (await source.query_json("cluster", "add-shard", "--count", 2))["shards"]
         await deploy_counter(source, "counter", added_shards[-1])
-        await source_http.call_method("counter", "increment", amount=5)
+        await source.query_json("call", "counter", "increment", '{"amount": 5}')
         archive = source.directory / "archive"
         await source.query_json("backup", archive)
 

@@ -27,7 +27,7 @@ pub fn generate_token(label: &str, grant: Grant) -> NewToken {
 }
 
 /// The token that proves possession of a node's private key. Only that node accepts it, and only
-/// for creating tokens.
+/// for creating tokens and for a forced recovery.
 pub fn derive_recovery_token(private_key_der: &[u8]) -> String {
     format!("vw_{}", hex::encode(blake3::derive_key("vatwork 1 token recovery", private_key_der)))
 }

@@ -17,6 +17,7 @@ mod placement;
 mod planner;
 mod report;
 mod schema;
+mod survey;
 mod token_history;
 
 pub use backup::{ClusterOutline, select_late_rows};
@@ -30,6 +31,7 @@ pub use conversions::{CONTROL_FORMAT, v1_map::MapV1};
 pub use map_delta::MapDelta;
 pub use map_rows::{decode_map_rows, encode_map_rows};
 pub use report::{MembershipReport, NodeReport};
+pub use survey::{ControlPlan, NodeAnswer, PlanError, ReplicaLog, Survey};
 pub use token_history::ArchivedTokens;
 
 /// Most kernel shards in one cluster.

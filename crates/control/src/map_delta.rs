@@ -7,12 +7,17 @@ use vatwork_types::{
     ClientId, NodeId, ShardId, TokenId,
     cluster_map::{ClusterMap, NodeDescriptor, ShardPlacement, TokenRecord},
     format::FormatVersion,
+    recovery::PendingRecovery,
 };
 
 /// The new value of one element of the map. `None` and `false` mean that it is absent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum MapChange {
-    Header { version: u64, generation: u32, replica_count: u32 },
+    Header {
+        version: u64,
+        generation: u32,
+        replica_count: u32,
+    },
     Node(NodeId, Option<NodeDescriptor>),
     DownNode(NodeId, bool),
     DrainingNode(NodeId, bool),
@@ -20,11 +25,16 @@ pub(crate) enum MapChange {
     Shard(ShardId, Option<ShardPlacement>),
     Token(TokenId, Option<TokenRecord>),
     RevokedToken(TokenId, bool),
-    Format { version: FormatVersion, is_held: bool },
+    Format {
+        version: FormatVersion,
+        is_held: bool,
+    },
     UpgradedNode(NodeId, Option<FormatVersion>),
     TokenClient(TokenId, Option<ClientId>),
-    ForcedRecoveryCount(ShardId, Option<u64>),
+    HistoryNumber(ShardId, Option<u64>),
+    /// Only version 3 has written this. Its conversion drains the node.
     FencedShards(NodeId, Option<BTreeSet<ShardId>>),
+    PendingRecovery(ShardId, Option<PendingRecovery>),
 }
 
 impl MapChange {
@@ -55,10 +65,13 @@ impl MapChange {
                 set_entry(&mut map.format.upgraded_nodes, node, version)
             }
             Self::TokenClient(token, client) => set_entry(&mut map.token_clients, token, client),
-            Self::ForcedRecoveryCount(shard, count) => {
-                set_entry(&mut map.forced_recovery_counts, shard, count)
+            Self::HistoryNumber(shard, number) => {
+                set_entry(&mut map.history_numbers, shard, number)
             }
-            Self::FencedShards(node, shards) => set_entry(&mut map.fenced_shards, node, shards),
+            Self::FencedShards(..) => {}
+            Self::PendingRecovery(shard, recovery) => {
+                set_entry(&mut map.pending_recoveries, shard, recovery)
+            }
         }
     }
 }
@@ -101,11 +114,15 @@ impl MapDelta {
             ))
             .chain(diff_entries(&base.token_clients, &next.token_clients, MapChange::TokenClient))
             .chain(diff_entries(
-                &base.forced_recovery_counts,
-                &next.forced_recovery_counts,
-                MapChange::ForcedRecoveryCount,
+                &base.history_numbers,
+                &next.history_numbers,
+                MapChange::HistoryNumber,
             ))
-            .chain(diff_entries(&base.fenced_shards, &next.fenced_shards, MapChange::FencedShards))
+            .chain(diff_entries(
+                &base.pending_recoveries,
+                &next.pending_recoveries,
+                MapChange::PendingRecovery,
+            ))
             .collect();
         Self { base_version: base.version, changes }
     }

@@ -41,7 +41,7 @@ fn encodings_are_pinned() {
         DedicatedShards: ShardId,
         Generations: u32,
         FirstBootIds: u64,
-        ForcedRecoveryCount: u64,
+        HistoryNumber: u64,
         IsReplicaCountChosen: bool,
         TokenHistories: TokenHistory,
         NameReservations: NameReservation,

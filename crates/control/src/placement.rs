@@ -117,18 +117,15 @@ impl ClusterLoad {
     }
 
     /// Chooses a node to add to `members`: by `has_failed_link`, then by failure domain, then by load,
-    /// then by the fewest new peer connections. It never chooses one that `is_excluded`.
+    /// then by the fewest new peer connections.
     pub fn choose_replica(
         &self,
         members: &BTreeSet<NodeId>,
-        is_excluded: impl Fn(NodeId) -> bool,
         has_failed_link: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         self.nodes
             .iter()
-            .filter(|(node, load)| {
-                load.is_eligible && !members.contains(node) && !is_excluded(**node)
-            })
+            .filter(|(node, load)| load.is_eligible && !members.contains(node))
             .min_by_key(|(node, load)| {
                 (
                     has_failed_link(**node),
@@ -164,7 +161,7 @@ impl ClusterLoad {
     pub fn place_shard(&self, leader: NodeId, replica_count: u32) -> ShardPlacement {
         let mut replicas = BTreeSet::from([leader]);
         for _ in 1..replica_count {
-            replicas.extend(self.choose_replica(&replicas, |_| false, |_| false));
+            replicas.extend(self.choose_replica(&replicas, |_| false));
         }
         ShardPlacement::new(replicas, leader)
     }

@@ -65,17 +65,17 @@ impl<'a> Planner<'a> {
 
     fn find_change(
         &self,
-        plan_shard: fn(&Self, ShardId, &ShardPlacement) -> Option<ShardPlacement>,
+        plan_shard: fn(&Self, &ShardPlacement) -> Option<ShardPlacement>,
     ) -> Option<Change> {
         self.map
             .shards
             .iter()
-            .find_map(|(&shard, placement)| Some((shard, plan_shard(self, shard, placement)?)))
+            .find_map(|(&shard, placement)| Some((shard, plan_shard(self, placement)?)))
     }
 
     /// Removes one member above the replica count: one that is of no use, or else one that shares
     /// its failure domain, or else the busiest follower.
-    fn shrink_shard(&self, shard: ShardId, placement: &ShardPlacement) -> Option<ShardPlacement> {
+    fn shrink_shard(&self, placement: &ShardPlacement) -> Option<ShardPlacement> {
         if placement.replicas.len() <= self.map.replica_count as usize
             || placement.is_forming()
             || !self.map.has_quorum(placement)
@@ -85,7 +85,6 @@ impl<'a> Planner<'a> {
         let outgoing = placement.replicas.iter().copied().max_by_key(|&node| {
             let load = &self.load.nodes[&node];
             (
-                self.map.is_replica_fenced(shard, node),
                 self.map.down_nodes.contains(&node),
                 !load.is_eligible,
                 self.load.count_domain_conflicts(node, &placement.replicas),
@@ -94,22 +93,17 @@ impl<'a> Planner<'a> {
             )
         })?;
         // A member that is still being added is no substitute for `outgoing` yet.
-        if placement.is_moving()
-            && !self.failed_nodes.contains(&outgoing)
-            && !self.map.is_replica_fenced(shard, outgoing)
-        {
+        if placement.is_moving() && !self.failed_nodes.contains(&outgoing) {
             return None;
         }
         self.create_move(placement, exclude_node(&placement.replicas, Some(outgoing)), None)
     }
 
-    /// Replaces a failed, fenced or draining member, or adds a missing one.
-    fn repair_shard(&self, shard: ShardId, placement: &ShardPlacement) -> Option<ShardPlacement> {
+    /// Replaces a failed or draining member, or adds a missing one.
+    fn repair_shard(&self, placement: &ShardPlacement) -> Option<ShardPlacement> {
         let find_member = |nodes| placement.replicas.intersection(nodes).next().copied();
-        let is_fenced = |node| self.map.is_replica_fenced(shard, node);
-        let outgoing = find_member(self.failed_nodes)
-            .or_else(|| placement.replicas.iter().copied().find(|&node| is_fenced(node)))
-            .or_else(|| find_member(&self.map.draining_nodes));
+        let outgoing =
+            find_member(self.failed_nodes).or_else(|| find_member(&self.map.draining_nodes));
         let needs_repair =
             outgoing.is_some() || placement.replicas.len() < self.map.replica_count as usize;
         if !needs_repair || placement.is_forming() || !self.map.has_quorum(placement) {
@@ -117,9 +111,8 @@ impl<'a> Planner<'a> {
         }
         let members = exclude_node(&placement.replicas, outgoing);
         // A failed link may have recovered, so it does not exclude the only spare node.
-        let incoming = self
-            .load
-            .choose_replica(&members, is_fenced, |node| self.has_failed_link(placement, node))?;
+        let incoming =
+            self.load.choose_replica(&members, |node| self.has_failed_link(placement, node))?;
         self.create_move(placement, members, Some(incoming))
     }
 
@@ -134,7 +127,7 @@ impl<'a> Planner<'a> {
                 return None;
             }
             let members = exclude_node(&placement.replicas, Some(target));
-            if let Some(incoming) = self.choose_reachable_replica(shard, placement, &members) {
+            if let Some(incoming) = self.choose_reachable_replica(placement, &members) {
                 return Some((shard, self.create_move(placement, members, Some(incoming))?));
             }
             let mut candidates = members;
@@ -153,25 +146,21 @@ impl<'a> Planner<'a> {
 
     fn choose_reachable_replica(
         &self,
-        shard: ShardId,
         placement: &ShardPlacement,
         members: &BTreeSet<NodeId>,
     ) -> Option<NodeId> {
         let has_failed_link = |node| self.has_failed_link(placement, node);
-        let is_fenced = |node| self.map.is_replica_fenced(shard, node);
-        self.load
-            .choose_replica(members, is_fenced, has_failed_link)
-            .filter(|&node| !has_failed_link(node))
+        self.load.choose_replica(members, has_failed_link).filter(|&node| !has_failed_link(node))
     }
 
     /// Moves a replica to a failure domain that the shard does not use.
-    fn spread_shard(&self, shard: ShardId, placement: &ShardPlacement) -> Option<ShardPlacement> {
+    fn spread_shard(&self, placement: &ShardPlacement) -> Option<ShardPlacement> {
         if self.load.is_spread(&placement.replicas) || !self.is_stable(placement) {
             return None;
         }
         placement.replicas.iter().find_map(|&outgoing| {
             let members = exclude_node(&placement.replicas, Some(outgoing));
-            let incoming = self.choose_reachable_replica(shard, placement, &members)?;
+            let incoming = self.choose_reachable_replica(placement, &members)?;
             let count_conflicts = |node| self.load.count_domain_conflicts(node, &members);
             if count_conflicts(incoming) >= count_conflicts(outgoing) {
                 return None;
@@ -208,7 +197,7 @@ impl<'a> Planner<'a> {
         candidates.into_iter().find_map(|(_, _, weight, shard, outgoing)| {
             let placement = &self.map.shards[&shard];
             let members = exclude_node(&placement.replicas, Some(outgoing));
-            let incoming = self.choose_reachable_replica(shard, placement, &members)?;
+            let incoming = self.choose_reachable_replica(placement, &members)?;
             let count_conflicts = |node| self.load.count_domain_conflicts(node, &members);
             if count_conflicts(incoming) > count_conflicts(outgoing)
                 || !is_imbalanced(get_node_weight(outgoing), get_node_weight(incoming), weight)

@@ -11,8 +11,8 @@ pub struct MembershipReport {
     pub voters: BTreeSet<NodeId>,
     /// The group will never move toward a placement with a lower `target_version`.
     pub target_version: u64,
-    /// See [`vatwork_types::cluster_map::ClusterMap::forced_recovery_counts`].
-    pub forced_recovery_count: u64,
+    /// See [`vatwork_types::cluster_map::ClusterMap::history_numbers`].
+    pub history_number: u64,
 }
 
 /// The observations of one node that differ from its cluster map.
@@ -24,13 +24,9 @@ pub struct NodeReport {
     pub node: NodeId,
     pub descriptor: NodeDescriptor,
     pub unreachable_peers: BTreeSet<NodeId>,
-    /// For each shard that `node` leads and that, according to the map, is forming, is moving, has
-    /// no quorum, has had fewer forced recoveries, or was forced and has no replica on `node`.
+    /// For each shard that `node` leads and that, according to the map, is forming, is moving or
+    /// has no quorum.
     pub memberships: BTreeMap<ShardId, MembershipReport>,
-    /// The voters of each shard that `node` leads, that has rows, and that the map lacks.
-    pub unlisted_shards: BTreeMap<ShardId, BTreeSet<NodeId>>,
-    /// The shards whose replica on `node` is fenced. `None` if the map agrees.
-    pub fenced_shards: Option<BTreeSet<ShardId>>,
     /// Sustained deliveries per second of shards that `node` leads.
     pub delivery_rates: BTreeMap<ShardId, u32>,
     /// The newest format that the build of `node` supports. `None` if another node reports for it.
@@ -45,8 +41,6 @@ impl NodeReport {
             descriptor,
             unreachable_peers: BTreeSet::new(),
             memberships: BTreeMap::new(),
-            unlisted_shards: BTreeMap::new(),
-            fenced_shards: None,
             delivery_rates: BTreeMap::new(),
             newest_version: None,
         }

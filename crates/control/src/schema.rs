@@ -23,7 +23,7 @@
 //! | `g`, generation | the generation of a restore that this cluster descends from |
 //! | `f`, node | the boot ID of its first process that registered |
 //! | `h`, token | `TokenHistory`, also of revoked and backed-up tokens |
-//! | `F` | the number of forced recoveries that the map's version reflects |
+//! | `F` | the number of the control group's history that the map's version reflects |
 //! | `S` | the last result of `AllocateSequence` |
 //! | `u`, setting | the highest sequence among its requests |
 //! | `p` | `true`; absent in version 1, whose replica count the founders limited |
@@ -60,7 +60,7 @@ pub enum Table {
     FirstBootIds = b'f',
     IsReplicaCountChosen = b'p',
     TokenHistories = b'h',
-    ForcedRecoveryCount = b'F',
+    HistoryNumber = b'F',
     NameReservations = b'e',
     LastSequence = b'S',
     SettingSequences = b'u',
@@ -144,8 +144,9 @@ pub fn encode_element_suffix(change: &MapChange) -> Vec<u8> {
         MapChange::Format { .. } => (8, 0),
         MapChange::UpgradedNode(node, _) => (9, node.0.into()),
         MapChange::TokenClient(token, _) => (10, token.0),
-        MapChange::ForcedRecoveryCount(shard, _) => (11, shard.0.into()),
+        MapChange::HistoryNumber(shard, _) => (11, shard.0.into()),
         MapChange::FencedShards(node, _) => (12, node.0.into()),
+        MapChange::PendingRecovery(shard, _) => (13, shard.0.into()),
     };
     [&[kind][..], &id.to_be_bytes()].concat()
 }

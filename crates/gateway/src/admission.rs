@@ -89,6 +89,7 @@ pub(crate) fn admit_request(
         RequestBody::Control(
             ControlRequest::RecordActions(_)
             | ControlRequest::RegisterFounder { .. }
+            | ControlRequest::RemoveLostNodes(_)
             | ControlRequest::RemovePredecessor { .. },
         ) if origin == Origin::Client => {
             let message = "only a node can send this request".into();

@@ -62,7 +62,7 @@ impl Caller {
             Grant::Operator => true,
             Grant::Roots(_) => {
                 self.is_key_holder()
-                    && matches!(body, RequestBody::Control(request) if is_token_creation(request))
+                    && matches!(body, RequestBody::Control(request) if is_recovery(request))
             }
             Grant::Viewer => is_inspection(body),
             Grant::Backup => matches!(
@@ -95,9 +95,14 @@ impl Caller {
     }
 }
 
-fn is_token_creation(request: &ControlRequest) -> bool {
+/// What the holder of a node's private key can request: a token, and a forced recovery.
+fn is_recovery(request: &ControlRequest) -> bool {
     match request {
-        ControlRequest::PutToken { .. } | ControlRequest::AllocateSequence => true,
+        ControlRequest::PutToken { .. }
+        | ControlRequest::AllocateSequence
+        | ControlRequest::GetClusterMap
+        | ControlRequest::PreviewRecovery { .. }
+        | ControlRequest::StartRecovery { .. } => true,
         ControlRequest::Sequenced { request, .. } => {
             matches!(**request, ControlRequest::PutToken { .. })
         }

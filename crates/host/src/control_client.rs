@@ -2,11 +2,7 @@
 
 mod stored_actions;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use vatwork_storage::LogStore;
@@ -81,16 +77,6 @@ impl ControlClient {
     pub fn register_founder(&mut self, boot_id: u64) {
         let request = ControlRequest::RegisterFounder { node: self.node, boot_id };
         self.add_request(request, HOST_PRINCIPAL, None);
-    }
-
-    /// Revokes `tokens` again, after a forced recovery of the control group has lost that.
-    pub fn repeat_revocations(&mut self, tokens: BTreeSet<TokenId>) {
-        for token in tokens {
-            let request = ControlRequest::RevokeToken { token };
-            if self.requests.values().all(|pending| pending.request != request) {
-                self.add_request(request, HOST_PRINCIPAL, None);
-            }
-        }
     }
 
     pub fn record_admin_actions(&mut self, shard: ShardId, token: TokenId, batch: ActionBatch) {

@@ -7,17 +7,14 @@ use std::{
 };
 
 use vatwork_control::{INITIAL_MAP_VERSION, MapDelta, MapV1, decode_map_rows, encode_map_rows};
-use vatwork_storage::{LogRecord, LogStore};
-use vatwork_types::{NodeId, ShardId, TokenId, cluster_map::ClusterMap, format::FormatVersion};
+use vatwork_storage::{LogRecord, LogSequence, LogStore};
+use vatwork_types::{NodeId, ShardId, cluster_map::ClusterMap, format::FormatVersion};
 
 use crate::{BuildFormats, HostConfig, StartError, wire::PeerMessage};
 
 /// The value is the format version, the node's ID and the map's rows, in postcard.
 const METADATA_KEY: &str = "cluster_map";
 const MAX_DELTA_COUNT: usize = 64;
-
-/// The previous map if it was replaced, or the revoked tokens that a refused map lacks.
-pub type MapUpdateResult = Result<Option<Arc<ClusterMap>>, BTreeSet<TokenId>>;
 
 pub struct MapCache {
     node: NodeId,
@@ -28,6 +25,9 @@ pub struct MapCache {
     deltas: VecDeque<MapDelta>,
     /// `None` until a map has been stored.
     stored_version: Option<u64>,
+    /// The batch that stores `stored_version`.
+    stored_sequence: LogSequence,
+    durable_version: u64,
 }
 
 impl MapCache {
@@ -48,6 +48,8 @@ impl MapCache {
             map: Arc::new(map.unwrap_or_default()),
             deltas: VecDeque::new(),
             stored_version,
+            stored_sequence: LogSequence::default(),
+            durable_version: stored_version.unwrap_or(0),
         })
     }
 
@@ -62,6 +64,7 @@ impl MapCache {
     }
 
     pub fn store_map(&mut self) {
+        self.poll_durable_version();
         if self.stored_version.replace(self.map.version) != Some(self.map.version) {
             let BuildFormats { oldest_version, newest_version, .. } = self.formats;
             let version = self.map.format.version.clamp(oldest_version, newest_version);
@@ -72,40 +75,45 @@ impl MapCache {
             }
             let value = postcard::to_stdvec(&(version, self.node, rows));
             let value = value.expect("the map is serializable").into();
-            self.log
+            self.stored_sequence = self
+                .log
                 .submit_batch(vec![LogRecord::SetMetadata { key: METADATA_KEY.to_owned(), value }]);
         }
     }
 
-    /// Adopts `map` if it is newer.
-    pub fn replace_map(&mut self, map: Arc<ClusterMap>) -> MapUpdateResult {
-        if map.version <= self.map.version {
-            return Ok(None);
+    /// The version of the map that a restart would read.
+    pub fn poll_durable_version(&mut self) -> u64 {
+        if self.log.get_durable_sequence() >= self.stored_sequence {
+            self.durable_version = self.stored_version.unwrap_or(0);
         }
-        self.check_revocations(&map)?;
+        self.durable_version
+    }
+
+    /// Adopts `map` if it succeeds the current one, which it then returns.
+    pub fn replace_map(&mut self, map: Arc<ClusterMap>) -> Option<Arc<ClusterMap>> {
+        if !self.is_successor(&map) {
+            return None;
+        }
         // A computed map depends on local configuration, so it is never the base of a delta.
         if self.map.version > INITIAL_MAP_VERSION {
             self.push_delta(MapDelta::from_maps(&self.map, &map));
         }
-        Ok(Some(std::mem::replace(&mut self.map, map)))
+        Some(std::mem::replace(&mut self.map, map))
     }
 
-    pub fn apply_deltas(&mut self, mut deltas: Vec<MapDelta>) -> MapUpdateResult {
+    pub fn apply_deltas(&mut self, mut deltas: Vec<MapDelta>) -> Option<Arc<ClusterMap>> {
         let mut map = self.map.clone();
         deltas.retain(|delta| delta.apply_to(Arc::make_mut(&mut map)));
-        if map.version <= self.map.version {
-            return Ok(None);
+        if !self.is_successor(&map) {
+            return None;
         }
-        self.check_revocations(&map)?;
         deltas.into_iter().for_each(|delta| self.push_delta(delta));
-        Ok(Some(std::mem::replace(&mut self.map, map)))
+        Some(std::mem::replace(&mut self.map, map))
     }
 
-    /// Only a forced recovery of the control group loses a revocation. This node's map may then be
-    /// its last record, so the node keeps that map until the controller has repeated the revocation.
-    fn check_revocations(&self, next_map: &ClusterMap) -> Result<(), BTreeSet<TokenId>> {
-        let lost_tokens = &self.map.revoked_tokens - &next_map.revoked_tokens;
-        if lost_tokens.is_empty() { Ok(()) } else { Err(lost_tokens) }
+    /// The removed nodes identify a cluster: two survivors of one control group have removed each other.
+    fn is_successor(&self, map: &ClusterMap) -> bool {
+        map.version > self.map.version && map.removed_nodes.is_superset(&self.map.removed_nodes)
     }
 
     fn push_delta(&mut self, delta: MapDelta) {

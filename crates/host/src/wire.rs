@@ -5,9 +5,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatwork_control::{MapDelta, NodeReport};
+use vatwork_control::{ControlPlan, MapDelta, NodeAnswer, NodeReport};
 use vatwork_types::{
-    DiskSpace, NodeId, ShardId, TokenId,
+    DiskSpace, NodeId, ShardId,
     backup::CutId,
     cluster_map::{ClusterMap, NodeDescriptor},
     control::ControlRequest,
@@ -18,6 +18,7 @@ use vatwork_types::{
 use crate::{
     batching::{BatchingIntervals, PacketClass},
     fragments::FragmentPosition,
+    host::{LeaseGrant, LeaseRequest},
     round_trips::Timestamps,
 };
 
@@ -138,8 +139,17 @@ pub enum PeerMessage {
     RelayedFrame(RelayedFrame),
     /// Peer addresses that the receiver's map may lack.
     Addresses(Vec<(NodeId, String)>),
-    /// The sender has refused the receiver's map, which lacks the revocation of these tokens.
-    LostRevocations(BTreeSet<TokenId>),
+    LeaseRequest(LeaseRequest),
+    LeaseGrant(LeaseGrant),
+    /// Asks for the receiver's logs. It first adds `control_plan` to its own.
+    SurveyQuery {
+        nonce: u64,
+        control_plan: Option<ControlPlan>,
+    },
+    SurveyAnswer {
+        nonce: u64,
+        answer: Box<NodeAnswer>,
+    },
 }
 
 /// A frame on its way from `origin` to the leader of `shard` on `destination`. See [`crate::relays`].

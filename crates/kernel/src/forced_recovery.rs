@@ -9,9 +9,6 @@
 //! Forcing also commits the replica's uncommitted entries, so equal cursors prove nothing by
 //! themselves. They do if each peer's segments came from epochs that the replica has seen commit.
 //! See `journal/design/lost-shards.md`.
-//!
-//! The cluster map can lack a shard, if it is stale or was forced too. So the channel with a shard
-//! that is listed later carries no frame until it has been compared, and a conflict stops the kernel.
 
 use std::collections::BTreeSet;
 
@@ -25,7 +22,7 @@ use crate::{
     storage::{
         KeyRange, Store, encode,
         rows::{Channel, ShardOrigin},
-        schema::{ChannelKey, ComparedPeersKey, ConfirmedEpochKey, EpochFenceKey},
+        schema::{ChannelKey, ConfirmedEpochKey, EpochFenceKey},
     },
 };
 
@@ -132,7 +129,6 @@ impl Kernel {
         let (nonce, stored_epoch) = (recovery.nonce, self.store.get_header().epoch as u32);
         let fence = stored_epoch.checked_add(SKIPPED_EPOCH_COUNT).expect("epochs are exhausted");
         if peers.is_empty() && recovery.conflict.is_none() {
-            let mut compared_peers = std::mem::take(&mut recovery.consistent_peers);
             let header = self.store.get_header_mut();
             header.forced_recovery_count = self.config.forced_recovery_count;
             header.epoch = recovery.known_epoch.max(fence).into();
@@ -142,8 +138,6 @@ impl Kernel {
                 let letter_count = self.store.get_usage(HolderId::KERNEL).dead_letter_count;
                 self.report_dead_letters(letter_count);
             }
-            compared_peers.insert(self.shard);
-            *self.store.get_slot(ComparedPeersKey(())) = Some(compared_peers);
             self.raise_fence(self.shard, fence);
             self.forced_recovery = None;
             self.start_generation(nonce);
@@ -151,49 +145,6 @@ impl Kernel {
             recovery.query_time = now + self.config.retransmit_timeout;
             for peer in peers {
                 self.send_comparison(peer, Comparison::Query { nonce, fence });
-            }
-        }
-    }
-
-    /// Whether `peer` was unknown during this shard's forced recovery, and has not answered since.
-    pub(crate) fn is_comparison_pending(&mut self, peer: ShardId) -> bool {
-        self.store.get(ComparedPeersKey(())).is_some_and(|peers| !peers.contains(&peer))
-    }
-
-    fn list_late_peers(&mut self) -> Vec<ShardId> {
-        let compared_peers = self.store.get(ComparedPeersKey(()));
-        let shards = self.lifecycle.get_shards();
-        compared_peers.into_iter().flat_map(|peers| shards.difference(peers)).copied().collect()
-    }
-
-    pub(crate) fn schedule_late_comparisons(&mut self) {
-        self.late_comparison_time =
-            (!self.list_late_peers().is_empty()).then_some(self.now.monotonic);
-    }
-
-    /// The fence serves as the nonce: no answer with it changes until the channel carries frames.
-    pub(crate) fn send_late_comparisons(&mut self) {
-        let now = self.now.monotonic;
-        if self.late_comparison_time.take_if(|time| *time <= now).is_none() {
-            return;
-        }
-        let fence = self.get_fence(self.shard);
-        for peer in self.list_late_peers() {
-            self.late_comparison_time = Some(now + self.config.retransmit_timeout);
-            self.send_comparison(peer, Comparison::Query { nonce: fence.into(), fence });
-        }
-    }
-
-    fn finish_late_comparison(&mut self, peer: ShardId, conflict: Option<String>) {
-        self.is_commit_due = true;
-        if conflict.is_some() {
-            // Each later leader then compares all channels before it serves.
-            self.store.get_header_mut().forced_recovery_count = 0;
-            self.forced_recovery = Some(ForcedRecovery { conflict, ..ForcedRecovery::default() });
-        } else if let Some(peers) = self.store.get_mut(ComparedPeersKey(())) {
-            peers.insert(peer);
-            if self.store.get(ChannelKey(peer)).is_some() {
-                self.channels.schedule_urgent_frame(peer);
             }
         }
     }
@@ -224,13 +175,6 @@ impl Kernel {
             }
             Ok(Comparison::Answer { nonce, peer_view }) => {
                 let conflict = self.find_conflict(peer, &peer_view);
-                if self.forced_recovery.is_none()
-                    && nonce == u64::from(self.get_fence(self.shard))
-                    && self.is_comparison_pending(peer)
-                {
-                    self.finish_late_comparison(peer, conflict);
-                    return true;
-                }
                 let recovery = self.forced_recovery.as_mut();
                 if let Some(recovery) = recovery.filter(|recovery| recovery.nonce == nonce) {
                     let PeerView { channel, fence, .. } = peer_view;
@@ -281,7 +225,7 @@ impl Kernel {
         let mut channel = row.unwrap_or_default();
         channel.next_inbound_sequence += self.deferred.get_segment_count(peer);
         // Such a channel has sent no segment since the forced recovery, and had none acknowledged.
-        if self.is_unverified_replacement() || self.is_comparison_pending(peer) {
+        if self.is_unverified_replacement() {
             channel.outbox.end = channel.outbox.start;
         }
         channel

@@ -31,12 +31,12 @@ pub(crate) fn read_idle_time() -> Option<Duration> {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
-    origin: Instant,
+    origin: Duration,
 }
 
 impl Clock {
     pub(crate) fn start() -> Self {
-        Self { origin: Instant::now() }
+        Self { origin: read_boot_time() }
     }
 
     pub(crate) fn read_time(self) -> Now {
@@ -50,6 +50,15 @@ impl Clock {
     }
 
     fn read_monotonic_time(self) -> MonotonicTime {
-        MonotonicTime::default() + self.origin.elapsed()
+        MonotonicTime::default() + (read_boot_time() - self.origin)
     }
+}
+
+/// Unlike `Instant`, it counts the time for which the machine is suspended, so a lease expires then too.
+fn read_boot_time() -> Duration {
+    #[cfg(target_os = "linux")]
+    let clock = ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    let clock = ClockId::Monotonic;
+    clock_gettime(clock).try_into().expect("the time since the boot is not negative")
 }

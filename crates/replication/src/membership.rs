@@ -6,14 +6,10 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
 use vatwork_types::NodeId;
 
-use crate::count_forced_recoveries;
+use crate::get_history_number;
 
-/// Far more replicas than a group adds while one of its members is out of contact.
-const MAX_UNKNOWN_SERIAL_COUNT: u32 = 1 << 12;
-/// How many disjoint ranges of serials the survivors of one membership choose from.
-const SERIAL_RANGE_COUNT: u32 = 64;
-/// Far more forced recoveries than one history has while one of its members is out of contact.
-pub(crate) const MAX_UNKNOWN_RECOVERY_COUNT: u64 = 64;
+/// The serials that each later history skips: far more than an earlier one can have assigned.
+const HISTORY_SERIAL_COUNT: u64 = 1 << 20;
 
 /// The term and index of a log entry, ordered by how recent a log that ends there is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -107,14 +103,14 @@ impl Membership {
     }
 
     /// Removes every member but `survivor`, including those that unknown later memberships added.
-    ///
-    /// The next serial depends on the survivor's node, so that the histories of two survivors do
-    /// not assign the same address.
-    pub fn reduce_to_sole_voter(&mut self, survivor: Address) {
+    /// `position` is in a later history.
+    pub fn reduce_to_sole_voter(&mut self, survivor: Address, position: Position) {
         let member = Member { serial: survivor.serial, role: MemberRole::Voter, boot_id: None };
         self.members = [(survivor.node, member)].into();
-        let range_index = survivor.node.0 % SERIAL_RANGE_COUNT;
-        self.last_serial.0 += (1 + 2 * range_index) * MAX_UNKNOWN_SERIAL_COUNT;
+        let step = get_history_number(position.term) - get_history_number(self.position.term);
+        let last_serial = u64::from(self.last_serial.0) + step * HISTORY_SERIAL_COUNT;
+        self.last_serial = Serial(last_serial.try_into().expect("serials are exhausted"));
+        self.position = position;
     }
 
     /// Whether raft-rs can use it, and serials remain for its successors.
@@ -145,33 +141,8 @@ impl Membership {
             && self.get_member(address).is_none()
     }
 
-    /// Whether neither of two committed memberships succeeds the other, which only a forced
-    /// recovery can cause. Within one history a removed member never returns, and only a forced
-    /// recovery skips serials. A forced history also counts as diverged from one whose count is higher
-    /// by over [`MAX_UNKNOWN_RECOVERY_COUNT`], which was forced from a survivor that had missed one.
-    pub fn has_diverged_from(&self, other: &Self) -> bool {
-        let (older, newer) =
-            if self.position < other.position { (self, other) } else { (other, self) };
-        let forced_count = count_forced_recoveries(older.position.term);
-        let has_other_survivor = match count_forced_recoveries(newer.position.term) - forced_count {
-            0 => older.last_serial.0.abs_diff(newer.last_serial.0) >= MAX_UNKNOWN_SERIAL_COUNT,
-            difference => difference > MAX_UNKNOWN_RECOVERY_COUNT,
-        };
-        (forced_count > 0 && has_other_survivor)
-            || newer.iter_members().any(|(member, _)| older.has_removed(member))
-    }
-
-    pub fn has_more_forced_recoveries_than(&self, other: &Self) -> bool {
-        count_forced_recoveries(self.position.term) > count_forced_recoveries(other.position.term)
-    }
-
-    /// Orders diverged histories. Ordinary changes of their memberships preserve the order.
-    pub fn has_priority_over(&self, other: &Self) -> bool {
-        let get_key = |membership: &Self| {
-            let forced_count = count_forced_recoveries(membership.position.term);
-            (forced_count, membership.last_serial, membership.get_voter_nodes())
-        };
-        get_key(self) > get_key(other)
+    pub fn is_of_later_history_than(&self, other: &Self) -> bool {
+        get_history_number(self.position.term) > get_history_number(other.position.term)
     }
 
     pub fn iter_members(&self) -> impl Iterator<Item = (Address, MemberRole)> {

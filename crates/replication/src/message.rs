@@ -110,9 +110,6 @@ pub(crate) enum Body {
         boot_id: u64,
         membership: Membership,
     },
-    /// The sender leads with this committed membership, or has more forced recoveries. It has
-    /// diverged from one that lists the receiver's node.
-    DivergedLeader(Membership),
 }
 
 /// What a node knows about a group. The default means nothing.

@@ -6,6 +6,7 @@ use vatwork_storage::AppliedState;
 use vatwork_types::ShardId;
 
 use crate::{
+    get_history_number,
     membership::{Membership, Position, Serial},
     message::StateDescriptor,
 };
@@ -68,6 +69,12 @@ pub(crate) fn decode_applied_state(
 ) -> Result<StateDescriptor, OpenError> {
     let (term, membership) = decode_value(shard, &applied.metadata)?;
     Ok(StateDescriptor { position: Position { term, index: applied.index }, membership })
+}
+
+/// The history of the replica that wrote `applied`. For simulations.
+pub fn read_history_number(applied: &AppliedState) -> u64 {
+    let state = decode_applied_state(ShardId::default(), applied).expect("a replica wrote it");
+    get_history_number(state.position.term.max(state.membership.position.term))
 }
 
 #[cfg(test)]

@@ -8,10 +8,10 @@ use std::{
 
 use bytes::Bytes;
 use vatwork_storage::{LogSequence, LogStore, StateStore};
-use vatwork_types::{DiskSpace, MonotonicTime, NodeId, ShardId};
+use vatwork_types::{DiskSpace, MonotonicTime, NodeId, ShardId, status::ReplicaRole};
 
 use crate::{
-    Event, Message, OpenError, OverrideError, ReplicaStatus, ReplicationConfig,
+    Event, Message, OpenError, OverrideError, ReplicaStatus, ReplicationConfig, WaitReason,
     bootstrap::Bootstrap,
     environment::Environment,
     membership::Target,
@@ -111,7 +111,9 @@ impl Replicator {
     /// Deletes the local replica of a group that will never be used, or ends its bootstrap.
     pub fn abandon_group(&mut self, now: MonotonicTime, shard: ShardId) {
         self.environment.now = now;
-        if let Some(slot) = self.slots.get_mut(&shard) {
+        if let Some(slot) = self.slots.get_mut(&shard)
+            && !matches!(slot.state, SlotState::Fenced)
+        {
             slot.delete_replica(&mut self.environment, ReplicaRecord::default());
         }
     }
@@ -148,11 +150,27 @@ impl Replicator {
         }
     }
 
-    /// Reports that some history of the group has had `count` forced recoveries. The local replica
-    /// does not lead if its own has had fewer.
-    pub fn set_recorded_recovery_count(&mut self, now: MonotonicTime, shard: ShardId, count: u64) {
+    /// Makes the local replica ignore the leaders and candidates of every history below `number`,
+    /// and not lead one itself. [`crate::FROZEN_HISTORY_NUMBER`] therefore keeps its log unchanged.
+    pub fn set_min_history_number(&mut self, now: MonotonicTime, shard: ShardId, number: u64) {
         if let Some((replica, environment)) = self.get_replica_mut(now, shard) {
-            replica.set_recorded_recovery_count(environment, count);
+            replica.set_min_history_number(environment, number);
+        }
+    }
+
+    /// Ends the local replica's leadership without choosing a successor.
+    pub fn resign_leadership(&mut self, now: MonotonicTime, shard: ShardId) {
+        if let Some((replica, environment)) = self.get_replica_mut(now, shard) {
+            replica.resign_leadership(environment);
+        }
+    }
+
+    /// Makes every replica query its group as it does after a restart. One that knows of no other
+    /// voter then waits for [`Self::set_possible_members`].
+    pub fn restart_recoveries(&mut self, now: MonotonicTime) {
+        self.environment.now = now;
+        for replica in self.slots.values_mut().filter_map(Slot::get_replica_mut) {
+            replica.restart_recovery(&mut self.environment);
         }
     }
 
@@ -229,20 +247,21 @@ impl Replicator {
         })
     }
 
-    /// Makes the local replica the only member of a group that has permanently lost its majority. It
-    /// then grows back to its target nodes, and any other replica that returns deletes its data,
-    /// unless its history has diverged from this one.
+    /// Starts the history `number`, in which the local replica is the only member. The group then
+    /// grows back to its target nodes, and any other replica deletes its data. Committed entries
+    /// that the local replica lacks are lost. It is safe to repeat.
     ///
-    /// Committed entries that the local replica lacks are lost, so choose the one with the most
-    /// recent log.
+    /// The caller guarantees that no other replica starts that history, and that no replica of an
+    /// earlier one can commit and reach this node.
     pub fn force_sole_voter(
         &mut self,
         now: MonotonicTime,
         shard: ShardId,
+        number: u64,
     ) -> Result<(), OverrideError> {
         let (replica, environment) =
             self.get_replica_mut(now, shard).ok_or(OverrideError::MissingState)?;
-        replica.force_sole_voter(environment)
+        replica.force_sole_voter(environment, number)
     }
 
     /// Reports that `peer` is up with `boot_id`, or down. Every peer starts as down.
@@ -357,7 +376,10 @@ impl Replicator {
     /// The shards for which [`get_status`](Self::get_status) has a result.
     pub fn list_shards(&self) -> Vec<ShardId> {
         let slots = self.slots.iter().filter(|(_, slot)| {
-            matches!(slot.state, SlotState::Active(_) | SlotState::Bootstrapping(_))
+            matches!(
+                slot.state,
+                SlotState::Active(_) | SlotState::Bootstrapping(_) | SlotState::Fenced
+            )
         });
         slots.map(|(&shard, _)| shard).collect()
     }
@@ -367,6 +389,12 @@ impl Replicator {
         match &self.slots.get(&shard)?.state {
             SlotState::Active(replica) => Some(replica.get_status()),
             SlotState::Bootstrapping(bootstrap) => Some(bootstrap.get_status()),
+            SlotState::Fenced => Some(ReplicaStatus {
+                shard,
+                role: ReplicaRole::Learner,
+                waiting_for: Some(WaitReason::FencedHistory),
+                ..ReplicaStatus::default()
+            }),
             _ => None,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use vatwork_storage::LogRecord;
+use vatwork_storage::{LogRecord, is_replica_fenced};
 use vatwork_types::{MonotonicTime, NodeId, ShardId};
 
 use crate::{
@@ -27,6 +27,8 @@ pub(crate) enum SlotState {
     /// A tombstone. It stops a late message from creating the replica again, and refers replicas
     /// with an outdated membership to a newer one. A refused bootstrap leaves the default record.
     Removed(ReplicaRecord),
+    /// Release 0.3 found that the replica's history had diverged. Its log and rows stay on disk.
+    Fenced,
 }
 
 impl Slot {
@@ -44,6 +46,8 @@ impl Slot {
             // The deletion may not have been flushed.
             environment.state.clear_shard(shard);
             SlotState::Removed(record)
+        } else if is_replica_fenced(&**environment.log.get_store(), shard) {
+            SlotState::Fenced
         } else {
             let replica = Replica::open(environment, shard, record, stored.entry_indexes)?;
             SlotState::Active(Box::new(replica))
@@ -114,9 +118,13 @@ impl Slot {
         message: Message,
     ) {
         let sender = Address { node: from, serial: message.sender };
-        if let Some(replica) = self.get_replica_mut()
-            && replica.intercept_diverged_message(environment, sender, &message.body)
-        {
+        if let SlotState::Fenced = self.state {
+            // A restarted sole voter needs an answer from every node.
+            if let Body::RecoveryQuery { nonce } = message.body {
+                let (boot_id, report) = (environment.boot_id, LogReport::default());
+                let answer = Body::RecoveryAnswer { nonce, boot_id, report };
+                environment.send_message(self.shard, Serial::NONE, sender, answer);
+            }
             return;
         }
         match message.body {
@@ -136,14 +144,11 @@ impl Slot {
                     self.write_tombstone(environment, ReplicaRecord::default());
                 }
             }
-            Body::DivergedLeader(membership) => {
-                self.handle_diverged_leader(environment, from, membership)
-            }
             Body::Invitation(membership) => self.handle_invitation(environment, sender, membership),
             Body::VoterInvitation { boot_id, membership } if boot_id == environment.boot_id => {
                 self.handle_voter_invitation(environment, membership)
             }
-            Body::Removal(membership) => self.remove_replica(environment, membership),
+            Body::Removal(membership) => self.handle_removal(environment, sender, membership),
             Body::RecoveryAnswer { nonce, boot_id, report } => {
                 if let Some(replica) = self.get_replica_mut() {
                     replica.handle_recovery_answer(sender, nonce, boot_id, report);
@@ -260,19 +265,25 @@ impl Slot {
         }
     }
 
-    /// A tombstone of another history would otherwise refuse every message of `leader`.
-    fn handle_diverged_leader(
+    /// A forced survivor can have been removed in an earlier history, so the later history decides.
+    fn handle_removal(
         &mut self,
         environment: &mut Environment,
-        leader: NodeId,
+        sender: Address,
         membership: Membership,
     ) {
-        if let SlotState::Removed(record) = &self.state
-            && record.membership.has_diverged_from(&membership)
+        if let Some(own_membership) = self.get_committed_membership()
+            && own_membership.is_of_later_history_than(&membership)
+        {
+            let body = Body::Removal(own_membership.clone());
+            environment.send_message(self.shard, self.get_serial(), sender, body);
+        } else if let SlotState::Removed(record) = &self.state
+            && membership.is_of_later_history_than(&record.membership)
             && membership.has_removed(Address { node: environment.node, serial: record.serial })
         {
-            tracing::info!(shard = %self.shard, %leader, "a tombstone adopts a diverged history");
             self.write_tombstone(environment, ReplicaRecord { membership, ..record.clone() });
+        } else {
+            self.remove_replica(environment, membership);
         }
     }
 

@@ -25,6 +25,7 @@ pub struct ReplicaStatus {
     pub applied_index: u64,
     /// False while the replica needs a snapshot for its rows.
     pub has_state: bool,
+    pub is_log_incomplete: bool,
     pub log_bytes: u64,
     pub waiting_for: Option<WaitReason>,
 }
@@ -40,28 +41,24 @@ pub enum WaitReason {
     Leader,
     IntactLogs { nodes: BTreeSet<NodeId> },
     PossibleMembers,
-    DivergedHistory { leader: NodeId },
-    ForcedSurvivor,
+    FencedHistory,
+    ForcedRecovery,
 }
 
 /// Why a replica has refused an operator's override. It is unchanged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OverrideError {
-    #[error(
-        "its log has lost entries; start the other voters, or use `vatwork cluster force-recover`"
-    )]
+    #[error("its log has lost entries; start the other voters, or use `vatwork cluster recover`")]
     IncompleteLog,
-    #[error("data_dir is a copy; start the other voters, or use `vatwork cluster force-recover`")]
+    #[error("data_dir is a copy; start the other voters, or use `vatwork cluster recover`")]
     CopiedDisk,
     #[error(
-        "a reachable node has a newer log; vouch for that node, or use `vatwork cluster force-recover` with it"
+        "a reachable node has a newer log; vouch for that node, or use `vatwork cluster recover`"
     )]
     NewerLog,
-    #[error("it has a working leader on node={leader}")]
-    WorkingLeader { leader: NodeId },
-    #[error("the replica has no rows; choose another node")]
+    #[error("the replica has no rows or no log")]
     MissingState,
-    #[error("the replica's log is not synced; check the node's disk, and try again")]
+    #[error("the replica's log is not synced")]
     UnsyncedLog,
 }
 
@@ -96,15 +93,13 @@ impl fmt::Display for WaitReason {
                 "a newer cluster map from a peer; if data_dir is a copy, for a peer with newer data, \
                  or for `vatwork cluster vouch` if no newer copy has ever run",
             ),
-            Self::DivergedHistory { leader } => write!(
-                formatter,
-                "an operator: `force-recover` has left two histories, and node {leader} led the \
-                 other one. This replica is fenced, and may hold the only copy of confirmed writes. \
-                 See \"Two histories of one shard\" in docs/operations.md"
+            Self::FencedHistory => formatter.write_str(
+                "an operator: this replica is fenced, because a recovery under release 0.3 left two \
+                 histories. It may hold the only copy of confirmed writes. Copy this node's \
+                 data_dir, and then remove or wipe the node",
             ),
-            Self::ForcedSurvivor => formatter.write_str(
-                "the replica that `force-recover` chose, whose confirmed writes this one may lack; \
-                 start its node, or run `vatwork cluster force-recover` again if it is lost",
+            Self::ForcedRecovery => formatter.write_str(
+                "a forced recovery; `vatwork cluster recover` shows what that waits for",
             ),
             Self::Leader => formatter.write_str("a leader"),
             Self::IntactLogs { nodes } => write!(

@@ -47,7 +47,6 @@ impl Message {
             Body::RecoveryAnswer { report, .. } => report.is_valid(),
             Body::Invitation(membership)
             | Body::Removal(membership)
-            | Body::DivergedLeader(membership)
             | Body::VoterInvitation { membership, .. } => membership.is_valid(),
             Body::SnapshotRequest { base } => base.is_valid(),
             _ => true,

@@ -1,5 +1,5 @@
 //! Destroys the majority of some groups under traffic, and follows the operator's procedure:
-//! `force-recover` from the best survivor, then `replace-shards` for those that cannot serve.
+//! `cluster recover`, then `replace-shards` for those that cannot serve.
 //!
 //! The model cannot undo a commit, so it stops here. The checks of replicas, reference counts,
 //! progress and leaks continue.
@@ -8,13 +8,11 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rand::{Rng, seq::IteratorRandom};
 use vatwork_kernel::{AuditScratch, plan_replacements};
-use vatwork_storage::StateStore;
 use vatwork_types::{
-    NodeId, ShardId,
+    ShardId,
     backup::{BackupRequest, RestoreStep},
-    control::ControlRequest,
     request::{RequestBody, Response},
-    status::{ReplicaSummary, ShardHealth},
+    status::ShardHealth,
 };
 
 use crate::{
@@ -32,7 +30,9 @@ impl Simulation {
     /// Requires a healthy cluster. Returns false if a group has no replica left.
     pub fn lose_majorities(&mut self) -> bool {
         self.destroy_replicas();
-        let Some(stale_shards) = self.force_recoveries() else { return false };
+        if !self.remove_lost_nodes() {
+            return false;
+        }
         self.inject_transient_faults(20);
         let mut vouching_time = self.workload.cluster.time + OPERATOR_DELAY;
         self.wait_while(|simulation| {
@@ -41,10 +41,13 @@ impl Simulation {
                 simulation.vouch_for_disks();
             }
             let lost_shards = simulation.find_lost_shards().unwrap_or_default();
-            assert!(
-                lost_shards.is_subset(&stale_shards),
-                "lost_shards={lost_shards:?} do not serve, but only {stale_shards:?} lost a commit"
-            );
+            for &shard in &lost_shards {
+                let commit_log = simulation.workload.cluster.commit_log.lock();
+                assert!(
+                    commit_log.has_lost_commits(shard),
+                    "shard={shard} does not serve, but lost no commit"
+                );
+            }
             if !lost_shards.is_empty() {
                 simulation.replace_shards(&lost_shards);
             }
@@ -96,41 +99,15 @@ impl Simulation {
         self.advance_time(DETECTION_DELAY);
     }
 
-    fn list_replicas(&self, shard: ShardId) -> Vec<(NodeId, u64, ReplicaSummary)> {
-        let statuses = self.workload.cluster.get_statuses().into_values();
-        let replicas = statuses.filter_map(|status| {
-            let replica = status.replicas.into_iter().find(|replica| replica.shard == shard)?;
-            Some((status.node, status.boot_id, replica))
-        });
-        replicas.filter(|(.., replica)| replica.applied_index > 0).collect()
-    }
-
-    /// Returns the shards whose survivor may lack a commit.
-    fn force_recoveries(&mut self) -> Option<BTreeSet<ShardId>> {
-        let mut stale_shards = BTreeSet::new();
-        for &shard in self.workload.cluster.get_map().shards.keys() {
-            let replicas = self.list_replicas(shard).into_iter();
-            let (node, boot_id, replica) =
-                replicas.max_by_key(|(.., replica)| replica.last_index)?;
-            let voters = replica.voters;
-            if 2 * voters.difference(&self.faults.retired_nodes).count() > voters.len() {
-                continue;
-            }
-            let cluster = &self.workload.cluster;
-            let applied = cluster.disks[&node].state.get_applied_state(shard)?;
-            if cluster.commit_log.lock().rewind_history(shard, &applied) {
-                stale_shards.insert(shard);
-            }
-            let request = ControlRequest::ForceSoleVoter {
-                node,
-                boot_id,
-                shard,
-                log_position: None,
-                expiry_uptime_ms: None,
-            };
-            self.execute_requests(vec![RequestBody::Control(request)]);
-        }
-        Some(stale_shards)
+    /// Returns false if a group has no replica left.
+    fn remove_lost_nodes(&mut self) -> bool {
+        let node = self.workload.choose_node();
+        let cluster = &mut self.workload.cluster;
+        let mut lost_nodes = BTreeSet::from_iter(cluster.get_map().nodes.keys().copied());
+        lost_nodes.retain(|node| !cluster.processes.contains_key(node));
+        let Err(error) = cluster.recover_cluster(node, &lost_nodes) else { return true };
+        assert!(error.to_string().contains("no remaining node has the data"), "{error}");
+        false
     }
 
     /// `None` while a shard has yet to find out whether it can serve.

@@ -22,7 +22,7 @@ pub use buffered_state::BufferedState;
 pub use incomplete_log::{is_log_incomplete, mark_log_incomplete};
 pub use log::{EntryKind, LogEntry, LogRecord, LogSequence, LogStore, StoredReplica};
 pub use memory::{MemoryDisk, log::MemoryLog, state::MemoryState};
-pub use replica_fence::{create_fence_record, get_fencing_leader};
+pub use replica_fence::is_replica_fenced;
 pub use state::{AppliedState, DamagedRows, SnapshotReader, StateStore};
 #[cfg(feature = "rocksdb")]
 pub use uncached::UncachedReader;

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientId, NodeId, ShardId, TokenId, format::ClusterFormat};
+use crate::{ClientId, NodeId, ShardId, TokenId, format::ClusterFormat, recovery::PendingRecovery};
 
 /// Added to the map's version by a forced recovery of the control group. It exceeds all other steps
-/// that the survivor has missed.
+/// that the remaining nodes have missed.
 pub const RECOVERY_VERSION_STEP: u64 = 1 << 40;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,13 +35,11 @@ pub struct ClusterMap {
     /// The valid tokens whose client's ID is not their own.
     #[serde(default)]
     pub token_clients: BTreeMap<TokenId, ClientId>,
-    /// The highest forced-recovery count that a leader of each shard has reported, unless it is 0.
-    /// A replica whose history has a lower one does not lead.
+    /// The number of each group's current history, unless it is 0. Each forced recovery starts one.
     #[serde(default)]
-    pub forced_recovery_counts: BTreeMap<ShardId, u64>,
-    /// The shards whose replica on each node is fenced, so that the node can hold no other.
+    pub history_numbers: BTreeMap<ShardId, u64>,
     #[serde(default)]
-    pub fenced_shards: BTreeMap<NodeId, BTreeSet<ShardId>>,
+    pub pending_recoveries: BTreeMap<ShardId, PendingRecovery>,
 }
 
 impl ClusterMap {
@@ -58,26 +56,13 @@ impl ClusterMap {
         self.token_clients.get(&token).copied().unwrap_or(ClientId(token.0))
     }
 
-    pub fn get_forced_recovery_count(&self, shard: ShardId) -> u64 {
-        self.forced_recovery_counts.get(&shard).copied().unwrap_or(0)
+    pub fn get_history_number(&self, shard: ShardId) -> u64 {
+        self.history_numbers.get(&shard).copied().unwrap_or(0)
     }
 
-    /// The value that this map records for a leader's `forced_recovery_count`.
-    ///
-    /// A forced control group can be one of several histories, whose maps reach each other's nodes.
-    /// It records at most 1, which supersedes no forced history.
-    pub fn clamp_recovery_count(&self, forced_recovery_count: u64) -> u64 {
-        let is_control_forced = self.version >= RECOVERY_VERSION_STEP;
-        if is_control_forced { forced_recovery_count.min(1) } else { forced_recovery_count }
-    }
-
-    /// Whether a report of `forced_recovery_count` would raise the recorded count of `shard`.
-    pub fn is_recovery_unrecorded(&self, shard: ShardId, forced_recovery_count: u64) -> bool {
-        self.clamp_recovery_count(forced_recovery_count) > self.get_forced_recovery_count(shard)
-    }
-
-    pub fn is_replica_fenced(&self, shard: ShardId, node: NodeId) -> bool {
-        self.fenced_shards.get(&node).is_some_and(|shards| shards.contains(&shard))
+    /// Whether no replica of `shard` may vote, lead or append, because its logs are being compared.
+    pub fn is_frozen(&self, shard: ShardId) -> bool {
+        self.pending_recoveries.get(&shard).is_some_and(|recovery| recovery.survivor.is_none())
     }
 
     /// Whether a majority of the last reported membership of `placement` is up.

@@ -9,6 +9,7 @@ use vatwork_abi::ModuleHash;
 use crate::{
     ComponentId, NodeId, ShardId, TokenId,
     cluster_map::{ClusterMap, TokenRecord},
+    recovery::{NodeRemoval, RecoveryPlan, RecoveryTicket},
     request::{Principal, RequestError, Response},
     rollout::{RolloutRequest, RolloutResponse},
 };
@@ -114,21 +115,6 @@ pub enum ControlRequest {
         #[serde(default)]
         expiry_uptime_ms: Option<u64>,
     },
-    /// For a `shard` that has lost its majority permanently: makes the replica in the process
-    /// `boot_id` of `node` its only member. Committed entries that this replica lacks are lost. Is
-    /// refused if the replica knows a leader. Performed by `node`, without the control group.
-    ForceSoleVoter {
-        node: NodeId,
-        boot_id: u64,
-        shard: ShardId,
-        /// The `last_term` and `last_index` that the operator saw. The request is refused if the log
-        /// has changed. Without them, it is refused if the process has forced `shard` before.
-        #[serde(default)]
-        log_position: Option<(u64, u64)>,
-        /// The request is refused from this uptime of the process on.
-        #[serde(default)]
-        expiry_uptime_ms: Option<u64>,
-    },
     /// The process `boot_id` of `node` may found shards. Returns `Registration`.
     RegisterFounder {
         node: NodeId,
@@ -172,6 +158,20 @@ pub enum ControlRequest {
         name: String,
         component: ComponentId,
     },
+    /// Returns `RecoveryPlan` and changes nothing, or a `Conflict` that says why there is no plan.
+    /// The node that accepts it asks all others, without the control group.
+    PreviewRecovery {
+        lost_nodes: BTreeSet<NodeId>,
+    },
+    /// Removes `lost_nodes` for ever, and restarts each group that has lost its majority from its
+    /// newest remaining log. Commits that this log lacks are lost. The ticket's node plans again
+    /// first. Repeat the preview, and this while the plan `needs_start`, until the plan is complete.
+    StartRecovery {
+        lost_nodes: BTreeSet<NodeId>,
+        ticket: RecoveryTicket,
+    },
+    /// Only nodes send this, for a `StartRecovery`.
+    RemoveLostNodes(NodeRemoval),
 }
 
 /// A part of the cluster map that a later request can change back, or whose change can be refused
@@ -232,6 +232,7 @@ pub enum ControlResponse {
     Reservation(Option<NameReservation>),
     Sequence(u64),
     NameHistory(NameHistory),
+    RecoveryPlan(Box<RecoveryPlan>),
 }
 
 /// Where the idempotency keys are that were used before a name was last unbound.

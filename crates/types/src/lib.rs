@@ -16,6 +16,7 @@ pub mod manifest;
 pub mod module_chunks;
 pub mod overload;
 pub mod progress;
+pub mod recovery;
 pub mod request;
 pub mod rollout;
 pub mod session;

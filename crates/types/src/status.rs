@@ -128,6 +128,9 @@ pub struct ReplicaSummary {
     /// False while the replica needs a snapshot for its rows.
     #[serde(default)]
     pub has_state: bool,
+    /// True while a repaired or recreated log may lack entries that it has acknowledged.
+    #[serde(default)]
+    pub is_log_incomplete: bool,
     pub log_bytes: u64,
     /// Why the replica does not take part in its group yet.
     pub waiting_for: Option<String>,
@@ -139,7 +142,7 @@ pub struct ReplicaSummary {
 }
 
 impl ReplicaSummary {
-    /// Whether the replica's history has diverged from the one that serves.
+    /// Whether release 0.3 has set the replica aside, because its history had diverged.
     pub fn is_fenced(&self) -> bool {
         self.waiting_for.as_ref().is_some_and(|reason| reason.contains("is fenced"))
     }

@@ -62,7 +62,7 @@ pub struct RecountArguments {
 
 #[derive(clap::Args)]
 pub struct ReplaceShardsArguments {
-    /// Every shard that `force-recover` has left unavailable
+    /// Every shard that `cluster recover` has left unavailable
     #[arg(required = true, value_name = "SHARD", value_parser = clap::value_parser!(u32).range(1..))]
     shards: Vec<u32>,
     /// Confirm that the components of these shards will be lost

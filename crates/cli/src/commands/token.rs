@@ -1,6 +1,9 @@
 //! `vatwork token`
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
@@ -8,7 +11,13 @@ use serde_json::json;
 use vatwork_api::token::{REVOKED_TOKEN_MESSAGE, hash_token};
 use vatwork_client::{Client, ClientConfig, Error, Operator};
 use vatwork_node::{NodeConfig, NodeSettings, load_recovery_token};
-use vatwork_types::{TokenId, cluster_map::Grant, control::ClientChoice, request::RequestError};
+use vatwork_types::{
+    TokenId,
+    cluster_map::{ClusterMap, Grant},
+    control::ClientChoice,
+    recovery::{LEASE_WAIT_DURATION, LeaseQuorums},
+    request::RequestError,
+};
 
 use crate::{
     connection::ConnectionOptions,
@@ -17,6 +26,7 @@ use crate::{
 
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
 const PROPAGATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const LEASE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_POLL_COUNT: usize = 32;
 
 #[derive(clap::Subcommand)]
@@ -158,16 +168,31 @@ fn revoke_token(
             );
         } else if let Ok(map) = connection.apply_timeout(operator.get_committed_cluster_map()).await
         {
-            let nodes = operator.wait_for_map_propagation(&map, PROPAGATION_TIMEOUT).await;
-            if !nodes.is_empty() {
-                eprintln!(
-                    "warning: these nodes may accept the token until they reach the cluster: {}",
-                    format_list(nodes)
-                );
-            }
+            wait_for_revocation(operator, &map).await;
         }
         Ok(())
     })
+}
+
+/// Returns once each node has `map`, or can no longer hold a lease from before it.
+async fn wait_for_revocation(operator: &Operator, map: &ClusterMap) {
+    let mut nodes = operator.wait_for_map_propagation(map, PROPAGATION_TIMEOUT).await;
+    if nodes.is_empty() {
+        return;
+    }
+    let can_renew_leases = LeaseQuorums::from_map(map).contains_quorum(&nodes);
+    eprintln!("Waiting {LEASE_WAIT_DURATION:?} for the leases of nodes {}", format_list(&nodes));
+    let deadline = Instant::now() + LEASE_WAIT_DURATION;
+    while !nodes.is_empty() && Instant::now() < deadline {
+        tokio::time::sleep(LEASE_POLL_INTERVAL).await;
+        nodes = &nodes & &operator.wait_for_map_propagation(map, LEASE_POLL_INTERVAL).await;
+    }
+    let effect =
+        if can_renew_leases { "the token" } else { "the token for their status and metrics" };
+    if !nodes.is_empty() {
+        let nodes = format_list(nodes);
+        eprintln!("warning: these nodes may accept {effect} until they reach the cluster: {nodes}");
+    }
 }
 
 fn create_token(CreateArguments { grant, token, connection }: CreateArguments) -> Result<()> {
@@ -182,15 +207,20 @@ fn create_token(CreateArguments { grant, token, connection }: CreateArguments) -
     })
 }
 
-fn recover_token(RecoverArguments { node_config, token, timeout }: RecoverArguments) -> Result<()> {
-    let node = NodeConfig::load(Some(&node_config), NodeSettings::default())?;
+/// A configuration for one node, whose token proves possession of that node's private key.
+pub fn load_key_config(node: &NodeConfig) -> Result<ClientConfig> {
     let ca_file = &node.ca_certificate_file;
-    let config = ClientConfig {
+    Ok(ClientConfig {
         endpoints: vec![node.client_address.to_string()],
-        token: load_recovery_token(&node)?,
+        token: load_recovery_token(node)?,
         ca_certificate: std::fs::read_to_string(ca_file)
             .with_context(|| format!("cannot read ca_certificate_file={ca_file:?}"))?,
-    };
+    })
+}
+
+fn recover_token(RecoverArguments { node_config, token, timeout }: RecoverArguments) -> Result<()> {
+    let node = NodeConfig::load(Some(&node_config), NodeSettings::default())?;
+    let config = load_key_config(&node)?;
     // Recovery must not depend on knowing the lost token's ID.
     let token = NewTokenArguments { new_client: true, ..token };
     let connection = ConnectionOptions { config: None, timeout };
@@ -218,24 +248,23 @@ async fn issue_token(
     };
     let token = operator.create_token_for(client, &label, grant).await?;
     let config = ClientConfig { token: token.text.clone(), ..config.clone() };
-    // A node that is cut off learns the token later.
-    let _ = tokio::time::timeout(PROPAGATION_TIMEOUT, wait_for_propagation(&config)).await;
+    wait_for_propagation(&config).await;
     let report = json!({"id": token.id, "label": label, "token": token.text});
     output.print_summary(&report, &token.text)?;
     write_config.map_or(Ok(()), |path| config.save(&path)).context("the token was created")
 }
 
-/// Returns once no configured endpoint refuses the token.
-async fn wait_for_propagation(config: &ClientConfig) {
+/// Returns once no configured endpoint refuses the token. A node that is cut off learns it later.
+pub async fn wait_for_propagation(config: &ClientConfig) {
     let wait_for_endpoint = async |endpoint: &String| {
         let config = ClientConfig { endpoints: vec![endpoint.clone()], ..config.clone() };
         while let Err(Error::Unauthenticated(_)) = Client::connect(&config).await {
             tokio::time::sleep(PROPAGATION_POLL_INTERVAL).await;
         }
     };
-    stream::iter(&config.endpoints)
-        .for_each_concurrent(MAX_CONCURRENT_POLL_COUNT, wait_for_endpoint)
-        .await;
+    let endpoints = stream::iter(&config.endpoints);
+    let waits = endpoints.for_each_concurrent(MAX_CONCURRENT_POLL_COUNT, wait_for_endpoint);
+    let _ = tokio::time::timeout(PROPAGATION_TIMEOUT, waits).await;
 }
 
 fn list_tokens(CommonArguments { output, connection }: CommonArguments) -> Result<()> {

@@ -132,7 +132,7 @@ fn overrides_are_refused_for_a_copied_disk_beside_a_newer_replica() {
         "shard=1 is unchanged: data_dir is a copy",
     );
     cluster
-        .assert_failure("cluster force-recover 1 2 --accept-data-loss", "node=1 has a newer log");
+        .assert_failure("cluster recover --lost-nodes 1,3 --accept-data-loss", "node=1 is running");
 }
 
 #[test]
@@ -145,13 +145,19 @@ fn forced_recovery_restarts_a_shard_from_its_last_replica() {
     for node in cluster.nodes.get_node_ids().into_iter().filter(|node| leader != node.0) {
         cluster.nodes.kill_node(node).unwrap();
     }
-    wait_until(|| read_status(&cluster).matches("no reachable replica is the leader").count() == 7);
-    cluster.assert_failure(&format!("cluster force-recover 1 {leader}"), "--accept-data-loss");
-    cluster.run(&format!("cluster force-recover 1 {leader} --accept-data-loss"));
-    wait_until(|| read_status(&cluster).contains("needs an answer from shard=2"));
-    for shard in 2..=6 {
-        cluster.run(&format!("cluster force-recover {shard} {leader} --accept-data-loss"));
-    }
+    let mut lost_nodes = cluster.nodes.get_node_ids().into_iter().filter(|node| leader != node.0);
+    let [first, second] = [(); 2].map(|()| lost_nodes.next().unwrap());
+    let command = format!("cluster recover --lost-nodes {first}");
+    cluster.assert_failure(&command, &format!("node={second} does not answer"));
+    let command = format!("{command},{second}");
+    let preview = cluster.run(&command);
+    assert_contains(&preview, &format!("Shard 1 restarts from the log of node {leader}"));
+    assert_contains(&preview, "every token is revoked");
+    assert_eq!(read_status(&cluster).matches("no reachable replica is the leader").count(), 7);
+    let old_config = fs::read_to_string(cluster.get_path("cluster/client.toml")).unwrap();
+    assert_contains(&cluster.run(&format!("{command} --accept-data-loss")), "shards: 0, 1, 2");
+    assert_ne!(fs::read_to_string(cluster.get_path("cluster/client.toml")).unwrap(), old_config);
+    assert_contains(&cluster.run(&format!("{command} --accept-data-loss")), "No shard needs");
     assert_eq!(cluster.run(&format!("call {} get", component.as_str().unwrap())), "3");
 }
 
@@ -181,9 +187,7 @@ fn replacing_a_stale_shard_keeps_the_data_of_the_others() {
     [4, 5].into_iter().for_each(|node| cluster.nodes.kill_node(NodeId(node)).unwrap());
     cluster.nodes.start_node(NodeId(6)).unwrap();
     wait_until(|| read_status(&cluster).matches("node=6: ").count() == 6);
-    for shard in (2..=12).step_by(2) {
-        cluster.run(&format!("cluster force-recover {shard} 6 --accept-data-loss"));
-    }
+    cluster.run("cluster recover --lost-nodes 4,5 --accept-data-loss");
     wait_until(|| read_status(&cluster).contains("replace-shards"));
     cluster.run(r#"call kept increment {"amount":3}"#);
 

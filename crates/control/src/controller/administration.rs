@@ -89,6 +89,12 @@ impl Controller {
         Ok(shard)
     }
 
+    /// Ensures that no shard ID up to `last_shard` is allocated from now on.
+    pub(super) fn reserve_shard_ids(&mut self, last_shard: ShardId) {
+        let last_shard = last_shard.max(self.get_last_shard());
+        Table::LastShard.put_row(&mut self.state, &[], &last_shard);
+    }
+
     pub(super) fn get_last_shard(&self) -> ShardId {
         Table::LastShard.get_row(&self.state, &[]).unwrap_or(self.last_initial_shard)
     }
@@ -100,7 +106,7 @@ impl Controller {
         ControlResponse::Registration { first_boot_id, last_shard: self.get_last_shard() }
     }
 
-    /// Abandons each added shard that cannot form because a founder is down. It holds no state,
+    /// Abandons each added shard that cannot form because a founder is down or lost. It holds no state,
     /// because hosts start its kernel only once the map says that it has formed.
     pub(super) fn abandon_blocked_shards(&mut self) {
         // A restore needs each ID in its archive, and an abandoned one is never allocated again.
@@ -108,7 +114,9 @@ impl Controller {
             return;
         }
         self.map.shards.retain(|&shard, placement| {
-            shard <= self.last_initial_shard || placement.founders.is_disjoint(&self.map.down_nodes)
+            shard <= self.last_initial_shard
+                || (placement.founders.is_disjoint(&self.map.down_nodes)
+                    && placement.founders.is_disjoint(&self.map.removed_nodes))
         });
     }
 
@@ -182,15 +190,19 @@ impl Controller {
                 format!("node={node} still holds replica_count={replica_count}: drain it first");
             return Err(RequestError::Conflict { message });
         }
+        self.remove_member(context, node);
+        Ok(())
+    }
+
+    /// No placement may list `node`.
+    pub(super) fn remove_member(&mut self, context: RequestContext, node: NodeId) {
         self.map.nodes.remove(&node);
         self.map.down_nodes.remove(&node);
         self.map.draining_nodes.remove(&node);
-        self.map.fenced_shards.remove(&node);
         self.map.removed_nodes.insert(node);
         self.reports.remove(&node);
         self.health.reset_node(node);
         self.record_map_change(context, format!("remove node={node}"));
-        Ok(())
     }
 
     pub(super) fn check_node_exists(&self, node: NodeId) -> Result<(), RequestError> {

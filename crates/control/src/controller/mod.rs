@@ -4,6 +4,7 @@ mod administration;
 mod audit;
 mod cluster_version;
 mod names;
+mod recovery;
 mod registry;
 mod restore;
 mod rollouts;
@@ -11,7 +12,7 @@ mod sequences;
 mod tokens;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     mem,
     sync::Arc,
     time::Duration,
@@ -19,7 +20,7 @@ use std::{
 
 use vatwork_types::{
     MonotonicTime, NodeId, Now, ShardId,
-    cluster_map::{ClusterMap, RECOVERY_VERSION_STEP, ShardPlacement},
+    cluster_map::ClusterMap,
     control::{ControlRequest, ControlResponse},
     request::{Principal, ReplyAddress, RequestError, Response},
     state::{Overlay, StateReader},
@@ -27,8 +28,7 @@ use vatwork_types::{
 };
 
 use crate::{
-    BootstrapConfig, ControlConfig, DEFAULT_REPLICA_COUNT, MAX_SHARD_COUNT, MapDelta,
-    MembershipReport, NodeReport,
+    BootstrapConfig, ControlConfig, DEFAULT_REPLICA_COUNT, MapDelta, MembershipReport, NodeReport,
     link_health::LinkHealth,
     name_history::{load_history, quote_name, remove_predecessor},
     node_health::NodeHealth,
@@ -46,10 +46,6 @@ const MAX_CHANGES_PER_STEP: usize = 4;
 /// Added to the map's version when a cluster gains its second node. However many maps the first node
 /// issues if it later runs alone on older files, the real cluster's is then newer.
 const GROWTH_VERSION_STEP: u64 = 1 << 32;
-/// Added to the version of another history's map, so that the two histories share no later version.
-const DIVERGENCE_VERSION_STEP: u64 = 1 << 32;
-/// The shard IDs that a forced recovery skips, because lost commits may have allocated them.
-const RECOVERY_SHARD_ID_STEP: u32 = 2 * MAX_SHARD_COUNT;
 
 pub struct Controller {
     config: ControlConfig,
@@ -81,6 +77,8 @@ pub struct Controller {
     /// When the modules served so far will have been sent at the permitted rate.
     module_transfer_end: MonotonicTime,
     uploads: registry::Uploads,
+    /// A map version that enough nodes have confirmed, and when every lease from before it has expired.
+    lease_wait: Option<(u64, MonotonicTime)>,
 }
 
 /// The time, reply address and caller of the request being handled.
@@ -138,68 +136,8 @@ impl Controller {
             earliest_planning_time: MonotonicTime::default(),
             module_transfer_end: MonotonicTime::default(),
             uploads: registry::Uploads::default(),
+            lease_wait: None,
         }
-    }
-
-    /// After a forced recovery, nodes can have maps that the state lacks. Continues from this node's
-    /// `cached_map` if that is newer, at a version that supersedes all the others.
-    pub fn recover_map(&mut self, forced_recovery_count: u64, cached_map: &ClusterMap) {
-        let table = schema::Table::ForcedRecoveryCount;
-        if forced_recovery_count <= table.get_row(&self.state, &[]).unwrap_or(0) {
-            return self.supersede_map_version(cached_map.version);
-        }
-        table.put_row(&mut self.state, &[], &forced_recovery_count);
-        if cached_map.version > self.map.version {
-            self.map = cached_map.clone();
-            token_history::store_valid_tokens(&mut self.state, &self.map);
-        }
-        let last_shard = self.map.shards.keys().copied().fold(self.get_last_shard(), ShardId::max);
-        self.reserve_shard_ids(ShardId(last_shard.0.saturating_add(RECOVERY_SHARD_ID_STEP)));
-        self.set_map_version(self.map.version + RECOVERY_VERSION_STEP);
-    }
-
-    /// Reissues the map above `version`, which some node has, if the control group has been forced.
-    ///
-    /// A higher `version` stems from another survivor's history, and would hide every map of this
-    /// one. Or it stems from a later leader of this history, and then this one commits nothing.
-    pub fn supersede_map_version(&mut self, version: u64) {
-        if (RECOVERY_VERSION_STEP..version).contains(&self.map.version) && version < u64::MAX / 2 {
-            tracing::warn!(version, "superseding a cluster map that this leader did not issue");
-            self.set_map_version(version + DIVERGENCE_VERSION_STEP);
-            self.needs_planning = true;
-        }
-    }
-
-    fn set_map_version(&mut self, version: u64) {
-        self.map.version = version;
-        self.is_map_dirty = true;
-        // A group may have recorded the target of a lost map.
-        for placement in self.map.shards.values_mut() {
-            placement.target_version = self.map.version;
-        }
-    }
-
-    /// Ensures that no shard ID up to `last_shard` is allocated from now on.
-    fn reserve_shard_ids(&mut self, last_shard: ShardId) {
-        let last_shard = last_shard.max(self.get_last_shard());
-        schema::Table::LastShard.put_row(&mut self.state, &[], &last_shard);
-    }
-
-    /// Lists a `shard` that holds data, if a forced recovery has lost its placement.
-    fn relist_shard(&mut self, shard: ShardId, leader: NodeId, mut voters: BTreeSet<NodeId>) {
-        if self.map.shards.contains_key(&shard) {
-            return;
-        }
-        tracing::warn!(%shard, %leader, "listing a shard that the cluster map had lost");
-        voters.retain(|node| self.map.nodes.contains_key(node));
-        voters.insert(leader);
-        let placement = ShardPlacement {
-            founders: BTreeSet::new(),
-            target_version: self.map.version + 1,
-            ..ShardPlacement::new(voters, leader)
-        };
-        self.map.shards.insert(shard, placement);
-        self.reserve_shard_ids(shard);
     }
 
     pub fn handle_request(
@@ -341,9 +279,11 @@ impl Controller {
                 self.admit_sequence(sequence, &request)?;
                 return self.execute_request(context, *request);
             }
+            ControlRequest::RemoveLostNodes(removal) => self.begin_recovery(context, removal)?,
             ControlRequest::GetClusterMap
             | ControlRequest::VouchForDisk { .. }
-            | ControlRequest::ForceSoleVoter { .. } => {
+            | ControlRequest::PreviewRecovery { .. }
+            | ControlRequest::StartRecovery { .. } => {
                 let message =
                     "this request is served by a node, not by the control group".to_owned();
                 return Err(RequestError::Invalid { message });
@@ -367,30 +307,12 @@ impl Controller {
                 self.health.start_probe(now, peer);
             }
         }
-        for (shard, voters) in report.unlisted_shards {
-            self.relist_shard(shard, node, voters);
-        }
-        match report.fenced_shards {
-            Some(shards) if shards.is_empty() => _ = self.map.fenced_shards.remove(&node),
-            Some(shards) => _ = self.map.fenced_shards.insert(node, shards),
-            None => {}
-        }
         for (shard, membership) in report.memberships {
-            let MembershipReport { voters, target_version, forced_recovery_count } = membership;
+            let MembershipReport { mut voters, target_version, history_number } = membership;
             let Some(mut placement) = self.map.shards.get(&shard).cloned() else { continue };
-            let recorded_count = self.map.get_forced_recovery_count(shard);
-            if forced_recovery_count < recorded_count {
+            if history_number < self.map.get_history_number(shard) || self.map.is_frozen(shard) {
                 continue;
             }
-            if self.map.is_recovery_unrecorded(shard, forced_recovery_count) {
-                tracing::warn!(%shard, %node, forced_recovery_count, "recording a forced recovery");
-                let count = self.map.clamp_recovery_count(forced_recovery_count);
-                self.map.forced_recovery_counts.insert(shard, count);
-            }
-            // A forced survivor can be on any node. Routing finds it only through the placement.
-            let is_unlisted_survivor = forced_recovery_count > 0
-                && target_version >= placement.target_version
-                && !placement.contains_node(node);
             placement.founders.clear();
             let unreachable_target = (placement.replicas.difference(&voters).copied())
                 .find(|target| placement.is_moving() && report.unreachable_peers.contains(target));
@@ -399,8 +321,9 @@ impl Controller {
             // Until the group has recorded the target, a leader can still adopt an earlier one.
             if placement.replicas == voters && placement.target_version == target_version {
                 placement.previous_replicas.clear();
-            } else if is_unlisted_survivor || !self.map.has_quorum(&placement) {
+            } else if !self.map.has_quorum(&placement) {
                 // The group has a leader after all, so it can be repaired from its actual voters.
+                voters.retain(|voter| self.map.nodes.contains_key(voter));
                 placement.previous_replicas = voters;
             }
             self.map.shards.insert(shard, placement);

@@ -66,18 +66,18 @@ impl Controller {
         if self.map.revoked_tokens.contains(&token) {
             return Ok(());
         }
-        // A node repeats a revocation that a forced recovery has lost, perhaps with the creation of
-        // this token or of its successor.
-        if context.principal.token != TokenId::NODE {
-            self.check_revocation(token)?;
-        }
+        self.check_revocation(token)?;
+        self.remove_token(context, token);
+        Ok(())
+    }
+
+    pub(super) fn remove_token(&mut self, context: RequestContext, token: TokenId) {
         self.record_map_change(context, format!("revoke token={token}"));
         let client = self.map.get_client_id(token);
         self.map.tokens.remove(&token);
         self.map.token_clients.remove(&token);
         self.mark_revoked_tokens(client);
         self.map.revoked_tokens.insert(token);
-        Ok(())
     }
 
     fn check_revocation(&self, token: TokenId) -> Result<(), RequestError> {

@@ -47,7 +47,7 @@ pub fn create_membership_report(placement: &ShardPlacement) -> MembershipReport 
     MembershipReport {
         voters: placement.replicas.clone(),
         target_version: placement.target_version,
-        forced_recovery_count: 0,
+        history_number: 0,
     }
 }
 
@@ -93,7 +93,7 @@ impl Fixture {
 
     pub fn force_recovery(&mut self) {
         self.replace_leader();
-        self.controller.recover_map(1, &self.map);
+        self.controller.recover_map((self.now, NodeId(1)), 1, &self.map, None);
         self.commit_batch();
     }
 

@@ -364,18 +364,3 @@ fn move_across_a_failed_link_gets_another_target_or_else_another_leader() {
         assert_eq!(fixture.map.shards[&ShardId(1)], redirected);
     }
 }
-
-#[test]
-fn fenced_replica_is_replaced_and_its_node_is_avoided_until_it_is_wiped() {
-    let mut fixture = Fixture::new(create_bootstrap(0..4, 4));
-    let (node, shards) = (NodeId(4), BTreeSet::from_iter((1..=4).map(ShardId)));
-    fixture.send_report(node, |report| report.fenced_shards = Some(shards));
-    fixture.complete_moves();
-    fixture.replace_leader();
-    assert_eq!(fixture.complete_moves(), []);
-    assert_eq!(count_replicas(&fixture.map), [4, 4, 4, 0]);
-
-    fixture.send_report(node, |report| report.fenced_shards = Some(BTreeSet::new()));
-    fixture.complete_moves();
-    assert_eq!(count_replicas(&fixture.map), [3, 3, 3, 3]);
-}

@@ -188,7 +188,7 @@ impl Host {
     }
 
     /// A node that stopped just after founding has one, although its stored map is the initial one.
-    fn has_control_replica(&self) -> bool {
+    pub(super) fn has_control_replica(&self) -> bool {
         let replicas = self.workers.get_summary().replicas;
         replicas.iter().any(|replica| replica.shard == ShardId::CONTROL)
     }

@@ -3,14 +3,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use vatwork_control::{INITIAL_MAP_VERSION, MembershipReport, NodeReport};
-use vatwork_replication::count_forced_recoveries;
+use vatwork_replication::get_history_number;
 use vatwork_types::{
     NodeId, Now, ShardId,
-    cluster_map::{NodeDescriptor, RECOVERY_VERSION_STEP},
+    cluster_map::{ClusterMap, NodeDescriptor},
     status::ReplicaRole,
 };
 
@@ -18,9 +19,8 @@ use super::Host;
 use crate::{
     count_ticks,
     delivery_rates::SAMPLE_TICK_COUNT,
-    map_cache::{MapCache, MapUpdateResult},
+    map_cache::MapCache,
     wire::{LeaderInput, PeerMessage},
-    worker::{Command, WorkerSummary},
 };
 
 /// The period of probes to gossip neighbours, and of storing a changed map.
@@ -33,7 +33,7 @@ impl Host {
         if self.map_cache.has_stored_map() {
             self.apply_map(now);
         }
-        self.update_neighbours();
+        self.update_neighbours(now);
     }
 
     /// Every packet carries the sender's map version.
@@ -42,11 +42,6 @@ impl Host {
         if peer_version > version && now.monotonic >= self.map_request_deadline {
             self.map_request_deadline = now.monotonic + MAP_REQUEST_TIMEOUT;
             self.peers.send_message(from, &PeerMessage::MapRequest { version });
-            // This node may refuse the peer's map, so the controller cannot rely on `SetMap`.
-            if version >= RECOVERY_VERSION_STEP {
-                let command = Command::SupersedeMapVersion(peer_version);
-                self.workers.send_command(now, ShardId::CONTROL, command);
-            }
         } else if version == INITIAL_MAP_VERSION
             && (peer_version == version || (peer_version == 0 && self.is_witness(from)))
         {
@@ -57,25 +52,13 @@ impl Host {
         }
     }
 
-    /// `source` is the node that sent the update, or this node if its controller did.
+    /// `update_cache` returns the previous map if it has replaced it.
     pub(super) fn update_map(
         &mut self,
         now: Now,
-        source: NodeId,
-        update_cache: impl FnOnce(&mut MapCache) -> MapUpdateResult,
+        update_cache: impl FnOnce(&mut MapCache) -> Option<Arc<ClusterMap>>,
     ) {
-        let previous_map = match update_cache(&mut self.map_cache) {
-            Ok(Some(previous_map)) => previous_map,
-            Ok(None) => return,
-            Err(tokens) if source == self.config.node => {
-                return self.control_client.repeat_revocations(tokens);
-            }
-            // This node's map may list no current replica of the control group. If the message is
-            // lost, the next map request causes another.
-            Err(tokens) => {
-                return self.peers.send_message(source, &PeerMessage::LostRevocations(tokens));
-            }
-        };
+        let Some(previous_map) = update_cache(&mut self.map_cache) else { return };
         self.map_request_deadline = now.monotonic;
         let map = self.map_cache.get_map();
         // Requests for a shard that this node did not know have been dropped.
@@ -91,19 +74,22 @@ impl Host {
         });
         // The control group cannot restart without the addresses of its voters, and a sole voter
         // on an old disk relies on its peers' maps. A restarted node checks tokens, places spawns
-        // and orders histories by its stored map. Other changes are stored periodically, since losing them costs only time.
+        // and takes part in recoveries by its stored map, and a recovery must find every shard. Other
+        // changes are stored periodically, since losing them costs only time.
         if has_sole_replica_changed
             || has_dedication_changed
             || map.tokens != previous_map.tokens
             || map.revoked_tokens != previous_map.revoked_tokens
-            || map.forced_recovery_counts != previous_map.forced_recovery_counts
+            || map.history_numbers != previous_map.history_numbers
+            || map.pending_recoveries != previous_map.pending_recoveries
+            || map.shards.keys().ne(previous_map.shards.keys())
             || map.nodes != previous_map.nodes
             || map.removed_nodes != previous_map.removed_nodes
         {
             self.map_cache.store_map();
         }
         self.apply_map(now);
-        self.update_neighbours();
+        self.update_neighbours(now);
         let map = self.map_cache.get_map().clone();
         for &node in map.removed_nodes.difference(&previous_map.removed_nodes) {
             self.refuse_removed_peer(node);
@@ -123,13 +109,17 @@ impl Host {
         if map.removed_nodes.contains(&self.config.node) {
             self.handle_own_removal(now);
         }
+        self.finish_control_plan(now);
+        self.update_lease_quorums(now);
         self.update_possible_members(now);
         self.found_groups(now);
     }
 
     /// Recomputes the peers that follow from the map, and tells the neighbours its version.
-    fn update_neighbours(&mut self) {
-        self.gossip_neighbours = self.map_cache.list_gossip_neighbours();
+    fn update_neighbours(&mut self, now: Now) {
+        let previous_neighbours =
+            std::mem::replace(&mut self.gossip_neighbours, self.map_cache.list_gossip_neighbours());
+        self.request_lease(now, &self.gossip_neighbours - &previous_neighbours);
         self.gossip_neighbours.iter().for_each(|&node| self.peers.send_heartbeat(node));
         self.update_monitored_peers();
     }
@@ -223,35 +213,23 @@ impl Host {
                     && !map.down_nodes.contains(peer)
             })
             .collect();
-        let is_changing = |shard, forced_recovery_count| {
+        let is_changing = |shard| {
             map.shards.get(&shard).is_some_and(|placement| {
-                placement.is_forming()
-                    || placement.is_moving()
-                    || !map.has_quorum(placement)
-                    || map.is_recovery_unrecorded(shard, forced_recovery_count)
-                    || (forced_recovery_count > 0 && !placement.contains_node(node))
+                placement.is_forming() || placement.is_moving() || !map.has_quorum(placement)
             })
         };
-        let WorkerSummary { replicas, unlisted_shards, .. } = self.workers.get_summary();
-        let fenced_replicas = replicas.iter().filter(|replica| replica.is_fenced());
-        let fenced_shards = Some(BTreeSet::from_iter(fenced_replicas.map(|replica| replica.shard)))
-            .filter(|shards| shards.iter().ne(map.fenced_shards.get(&node).into_iter().flatten()));
-        let memberships: BTreeMap<_, _> = replicas
-            .into_iter()
-            .filter(|replica| replica.role == ReplicaRole::Leader)
+        let memberships: BTreeMap<_, _> = (self.workers.get_summary().replicas.into_iter())
+            .filter(|replica| replica.role == ReplicaRole::Leader && is_changing(replica.shard))
             .map(|replica| {
                 let (voters, target_version) = (replica.voters, replica.target_version);
-                let forced_recovery_count = count_forced_recoveries(replica.term);
-                (replica.shard, MembershipReport { voters, target_version, forced_recovery_count })
+                let history_number = get_history_number(replica.term);
+                (replica.shard, MembershipReport { voters, target_version, history_number })
             })
-            .filter(|(shard, membership)| is_changing(*shard, membership.forced_recovery_count))
             .collect();
         let newest_version = self.config.formats.newest_version;
         if unreachable_peers.is_empty()
             && map.format.get_newest_version(node) == newest_version
             && memberships.is_empty()
-            && unlisted_shards.is_empty()
-            && fenced_shards.is_none()
             && delivery_rates.is_empty()
             && !map.down_nodes.contains(&node)
         {
@@ -263,8 +241,6 @@ impl Host {
             descriptor,
             unreachable_peers,
             memberships,
-            unlisted_shards,
-            fenced_shards,
             delivery_rates,
             newest_version: Some(newest_version),
         };

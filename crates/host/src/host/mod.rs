@@ -5,9 +5,9 @@ mod cluster_version;
 mod eligibility;
 mod fork;
 mod founding;
-mod map_refresh;
+mod lease;
 mod membership;
-mod overrides;
+mod recovery;
 mod relaying;
 mod removal;
 mod repair;
@@ -15,6 +15,7 @@ mod request_rates;
 mod routing;
 mod sole_voters;
 mod status;
+mod vouching;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -33,6 +34,7 @@ use vatwork_types::{
     status::NodeCounters,
 };
 
+pub(crate) use self::lease::{LeaseGrant, LeaseRequest};
 use crate::{
     HostConfig, OutdatedBuild, PacketError, StartError, Stores, TICK_INTERVAL,
     control_client::ControlClient,
@@ -94,10 +96,12 @@ pub struct Host {
     gossip_neighbours: BTreeSet<NodeId>,
     fork_guard: fork::ForkGuard,
     founding: founding::Founding,
-    overrides: overrides::Overrides,
+    vouches: vouching::Vouches,
     possible_members: sole_voters::PossibleMembers,
-    /// `Some` while a restarted node compares its map with those of these peers.
-    map_refresh_peers: Option<BTreeSet<NodeId>>,
+    lease: lease::Lease,
+    recovery: recovery::Recovery,
+    /// The removed nodes that get a notice in this turn.
+    refused_peers: BTreeSet<NodeId>,
     announced_addresses: BTreeMap<NodeId, addresses::AnnouncedAddress>,
     /// No other map is requested before this time, unless the requested one arrives.
     map_request_deadline: MonotonicTime,
@@ -126,6 +130,7 @@ impl Host {
         config.bootstrap.validate()?;
         let cluster_version = ClusterVersion::open(&config.formats, stores.log.clone())?;
         let fork_guard = fork::ForkGuard::open(stores.log.clone())?;
+        let recovery = recovery::Recovery::open(stores.log.clone())?;
         let map_cache = MapCache::open(&config, stores.log.clone())?;
         let stored_shards = check_stored_replicas(&config, &stores, now)?;
         let control_client = ControlClient::new(config.node, config.boot_id, stores.log.clone());
@@ -143,9 +148,11 @@ impl Host {
             routes: Routes::default(),
             fork_guard,
             founding: founding::Founding::new(&config, map_cache.get_map()),
-            overrides: Default::default(),
+            vouches: Default::default(),
             possible_members: Default::default(),
-            map_refresh_peers: None,
+            lease: Default::default(),
+            recovery,
+            refused_peers: BTreeSet::new(),
             announced_addresses: BTreeMap::new(),
             map_cache,
             cluster_version,
@@ -174,9 +181,7 @@ impl Host {
             config,
         };
         host.send_cluster_version(now);
-        if !stored_shards.is_empty() {
-            host.start_map_refresh(now);
-        }
+        host.send_control_plan(now);
         for shard in stored_shards {
             host.workers.send_command(now, shard, Command::OpenReplica(shard));
         }
@@ -194,7 +199,8 @@ impl Host {
         if from == self.config.node {
             return Err(PacketError::DuplicateNode(from));
         }
-        if self.refuse_removed_peer(from) {
+        if self.is_removed(from) {
+            self.refuse_removed_packet(from, &packet);
             return Ok(());
         }
         if !self.negotiate_version(now, from, postcard::from_bytes(&packet)?)? {
@@ -206,7 +212,12 @@ impl Host {
         }
         let payload = self.reassembler.add_packet(from, &header, payload);
         let payload = self.config.formats.convert_from_peer(header.versions.version, &payload);
-        let messages = decode_messages(&payload)?;
+        let mut messages = decode_messages(&payload)?;
+        if self.is_of_earlier_cluster(from, header.map_version) {
+            messages.retain(|message| {
+                matches!(message, PeerMessage::Join(_) | PeerMessage::MapRequest { .. })
+            });
+        }
         self.counters.received_packet_count += 1;
         self.counters.received_bytes += packet.len() as u64;
         self.starvation.count_input();
@@ -250,7 +261,6 @@ impl Host {
             self.handle_tick(now);
         }
         self.handle_relay_timeouts(now);
-        self.advance_map_refresh(now);
         let outputs = self.workers.run_inline_turn(&read_clock);
         let now = read_clock();
         self.handle_worker_outputs(now, outputs);
@@ -299,6 +309,8 @@ impl Host {
 
     fn handle_tick(&mut self, now: Now) {
         self.next_tick_time = now.monotonic + TICK_INTERVAL;
+        self.detect_pause(now);
+        self.handle_lease_tick(now);
         self.starvation.handle_tick(now.monotonic, self.peers.get_round_trip_time());
         self.routes.handle_tick(&mut self.peers);
         self.peers.handle_tick(now.monotonic, &self.config);
@@ -307,6 +319,7 @@ impl Host {
         self.broadcast_changed_disk_spaces(now);
         self.workers.send_tick(now, self.config.machine_probes.read_worker_cpu_time);
         self.handle_membership_tick(now);
+        self.handle_recovery_tick(now);
         self.has_been_ready = self.has_been_ready || self.is_ready();
         self.apply_starvation(now);
         self.handle_repair_tick(now);
@@ -358,10 +371,17 @@ impl Host {
                 }
             }
             PeerMessage::MapDeltas(deltas) => {
-                self.update_map(now, from, |cache| cache.apply_deltas(deltas))
+                self.update_map(now, |cache| cache.apply_deltas(deltas))
             }
-            PeerMessage::Map(map) => self.update_map(now, from, |cache| cache.replace_map(map)),
-            PeerMessage::LostRevocations(tokens) => self.control_client.repeat_revocations(tokens),
+            PeerMessage::Map(map) => self.update_map(now, |cache| cache.replace_map(map)),
+            PeerMessage::LeaseRequest(request) => self.handle_lease_request(now, from, request),
+            PeerMessage::LeaseGrant(grant) => self.handle_lease_grant(now, from, grant),
+            PeerMessage::SurveyQuery { nonce, control_plan } => {
+                self.answer_survey_query(now, from, nonce, control_plan)
+            }
+            PeerMessage::SurveyAnswer { nonce, answer } => {
+                self.handle_survey_answer(now, from, nonce, *answer)
+            }
             PeerMessage::Join(descriptor) => self.handle_join(now, from, descriptor),
             PeerMessage::Ineligible { is_compiling } => {
                 self.handle_ineligible_peer(now, from, is_compiling)
@@ -413,7 +433,7 @@ impl Host {
             }
             Event::MapCommitted(map) => {
                 self.fork_guard.record_committed_map();
-                self.update_map(now, self.config.node, |cache| cache.replace_map(map))
+                self.update_map(now, |cache| cache.replace_map(map))
             }
             Event::LeaderReady { shard, term } => self.handle_leader_ready(shard, term),
             Event::LeadershipLost { shard } => self.handle_leadership_lost(shard),
@@ -431,8 +451,8 @@ impl Host {
                     self.announce_ineligibility();
                 }
             }
-            Event::OverrideFinished { override_id, shard, result } => {
-                self.handle_override_result(now, override_id, shard, result)
+            Event::VouchFinished { vouch_id, shard, result } => {
+                self.handle_vouch_result(now, vouch_id, shard, result)
             }
             Event::MonitoredPeersChanged => self.update_monitored_peers(),
         }

@@ -6,6 +6,7 @@ use vatwork_types::{
     NodeId, Now, ShardId,
     backup::{BackupRequest, CAPTURE_ACTION, CutId, CutStep},
     control::{ControlRequest, ControlResponse},
+    recovery::RecoveryTicket,
     request::{ReplyAddress, Request, RequestBody, RequestError, Response},
     state_machine::Output,
 };
@@ -15,7 +16,7 @@ use crate::{
     control_client::{ControlResult, HOST_CONNECTION_ID},
     routes::{ResetScope, Target},
     wire::{LeaderInput, PeerMessage},
-    worker::{Command, describe_lost_cut, refuse_overload},
+    worker::{Command, NO_LEASE_MESSAGE, describe_lost_cut, refuse_overload},
 };
 
 impl Host {
@@ -42,15 +43,25 @@ impl Host {
         .filter(|_| !matches!(request.body, RequestBody::Control(_)));
         match request.body {
             RequestBody::Control(ControlRequest::GetClusterMap) => {
-                let response = ControlResponse::ClusterMap(Box::new((**map).clone()));
-                self.send_response(now, reply_to, response.into());
+                // An operator needs the map to end an outage, although its token may be revoked too.
+                let response =
+                    if self.lease.is_held() || !map.is_rate_limited(request.principal.token) {
+                        ControlResponse::ClusterMap(Box::new((**map).clone())).into()
+                    } else {
+                        let message = format!("node={} {NO_LEASE_MESSAGE}", self.config.node);
+                        Response::Refused(RequestError::Conflict { message })
+                    };
+                self.send_response(now, reply_to, response);
+            }
+            RequestBody::Control(ControlRequest::PreviewRecovery { .. }) => {
+                self.route_to_process(now, self.config.node, self.config.boot_id, request)
             }
             RequestBody::Control(
                 ControlRequest::VouchForDisk { node, boot_id, .. }
-                | ControlRequest::ForceSoleVoter { node, boot_id, .. },
-            ) => {
-                self.handle_recovery_request(now, node, boot_id, request);
-            }
+                | ControlRequest::StartRecovery {
+                    ticket: RecoveryTicket { node, boot_id, .. }, ..
+                },
+            ) => self.route_to_process(now, node, boot_id, request),
             _ if let Some(shard) = unknown_shard => {
                 self.route_input(
                     now,
@@ -73,6 +84,30 @@ impl Host {
                 self.route_input(now, shard, LeaderInput::Request(request))
             }
             _ => self.route_input(now, request.body.get_shard(), LeaderInput::Request(request)),
+        }
+    }
+
+    /// Performs or forwards a request to the process `boot_id` of `node`. Naming the process keeps
+    /// a repeated request from applying to a disk that the operator has not seen.
+    fn route_to_process(&mut self, now: Now, node: NodeId, boot_id: u64, request: Request) {
+        let reply_to = request.reply_to;
+        let result = if node == self.config.node && boot_id == self.config.boot_id {
+            match request.body {
+                RequestBody::Control(ControlRequest::VouchForDisk { expiry_uptime_ms, .. }) => {
+                    self.start_vouch(now, request, expiry_uptime_ms)
+                }
+                _ => self.enqueue_recovery_request(request),
+            }
+        } else if node == self.config.node {
+            let message = format!("node={node} has restarted since boot_id={boot_id}");
+            Err(RequestError::Conflict { message })
+        } else if self.map_cache.get_map().nodes.contains_key(&node) {
+            return self.peers.send_message(node, &PeerMessage::NodeRequest(request));
+        } else {
+            Err(RequestError::NotFound { message: format!("node={node} is not in the cluster") })
+        };
+        if let Err(error) = result {
+            self.send_response(now, reply_to, Response::Refused(error));
         }
     }
 

@@ -34,9 +34,17 @@ impl Host {
         self.config.is_disk_copied
     }
 
-    /// Whether a peer's last packet had a map version above this node's.
-    pub(super) fn has_peer_with_newer_map(&self) -> bool {
-        !self.possible_members.newer_map_versions.is_empty()
+    /// Whether the last packet of one of `peers` had a map version above this node's.
+    pub(super) fn has_peer_with_newer_map<'a>(
+        &self,
+        mut peers: impl Iterator<Item = &'a NodeId>,
+    ) -> bool {
+        peers.any(|peer| self.possible_members.newer_map_versions.contains_key(peer))
+    }
+
+    pub(super) fn resend_possible_members(&mut self, now: Now) {
+        self.possible_members.sent_nodes = None;
+        self.update_possible_members(now);
     }
 
     /// Must precede the messages of the packet with `version`, which may answer a sole voter.
@@ -73,14 +81,14 @@ impl Host {
 
     pub(super) fn update_possible_members(&mut self, now: Now) {
         let (config, map) = (&self.config, self.map_cache.get_map());
-        let versions = &mut self.possible_members.newer_map_versions;
-        versions
-            .retain(|peer, version| *version > map.version && !map.removed_nodes.contains(peer));
+        let mut versions = std::mem::take(&mut self.possible_members.newer_map_versions);
+        versions.retain(|&peer, version| *version > map.version && !self.is_removed(peer));
         let is_complete = versions.is_empty()
             && !config.is_disk_copied
             && self.tick_count >= LISTENING_TICK_COUNT;
+        self.possible_members.newer_map_versions = versions;
         let nodes = map.nodes.keys().chain(config.seeds.keys()).copied();
-        let nodes = BTreeSet::from_iter(nodes.filter(|node| !map.removed_nodes.contains(node)));
+        let nodes = BTreeSet::from_iter(nodes.filter(|&node| !self.is_removed(node)));
         // An incomplete set is queried too, so that `vouch` cannot overlook a reachable replica.
         let update = Some((nodes.clone(), is_complete));
         if update != self.possible_members.sent_nodes {

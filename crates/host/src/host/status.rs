@@ -56,7 +56,11 @@ impl Host {
             shard_count: map.shards.values().filter(|placement| !placement.is_forming()).count(),
             under_replicated_shard_count: map.count_under_replicated_shards(),
             replicas: summary.replicas.into_iter().chain(self.summarize_witness_wait()).collect(),
-            peers: self.peers.iter_active_peers().collect(),
+            peers: self
+                .peers
+                .iter_active_peers()
+                .filter(|&(peer, _)| !self.is_removed(peer))
+                .collect(),
             counters: NodeCounters {
                 proposed_entry_count: summary.proposed_entry_count,
                 proposed_bytes: summary.proposed_bytes,

@@ -1,10 +1,8 @@
 //! Creates the state machine of each shard that a worker comes to lead, and transfers leaderships.
 
-use std::time::Duration;
-
 use vatwork_control::Controller;
 use vatwork_kernel::{Kernel, KernelConfig, ShardLoader};
-use vatwork_replication::{OverrideError, count_forced_recoveries};
+use vatwork_replication::get_history_number;
 use vatwork_types::{Now, ShardId, cluster_map::ClusterMap};
 
 use super::{Event, Leader, Machine, Worker, cuts::Cuts};
@@ -13,32 +11,22 @@ use crate::HostConfig;
 /// A shard's epochs start at a random number, so that a cluster that is installed again on empty
 /// machines does not repeat its names. Epochs then take 4 bytes: `journal/design/founding.md`.
 const EPOCH_ORIGIN_COUNT: u64 = 1 << 28;
-/// How long a forced shard waits for the map to record its forced recovery, which stops every earlier
-/// history from serving. It then serves anyway, because the control group may be down.
-const RECORDING_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Worker {
-    pub(super) fn force_sole_voter(
-        &mut self,
-        now: Now,
-        shard: ShardId,
-    ) -> Result<(), OverrideError> {
-        self.replicator.force_sole_voter(now.monotonic, shard)?;
-        if shard != ShardId::CONTROL {
-            self.recording_deadlines.insert(shard, now.monotonic + RECORDING_TIMEOUT);
+    pub(super) fn set_lease(&mut self, now: Now, is_held: bool) {
+        self.has_lease = is_held;
+        self.is_summary_stale = true;
+        self.start_leaders(now);
+        for &shard in self.leaders.keys().filter(|&&shard| !is_held && shard != ShardId::CONTROL) {
+            self.replicator.resign_leadership(now.monotonic, shard);
         }
-        Ok(())
     }
 
+    /// The control group needs no lease: it must be able to change the quorums that grant one.
     pub(super) fn start_leaders(&mut self, now: Now) {
-        if self.is_map_stale {
-            return;
-        }
-        self.recording_deadlines.retain(|_, deadline| *deadline > now.monotonic);
-        let startable = self.pending_terms.extract_if(.., |&shard, &mut term| {
-            let is_recording = self.recording_deadlines.contains_key(&shard)
-                && self.map.is_recovery_unrecorded(shard, count_forced_recoveries(term));
-            !is_recording && is_permanent(shard, &self.map, &self.config)
+        let startable = self.pending_terms.extract_if(.., |&shard, _| {
+            (self.has_lease || shard == ShardId::CONTROL)
+                && is_permanent(shard, &self.map, &self.config)
         });
         for (shard, term) in startable.collect::<Vec<_>>() {
             let mut leader = Leader::new(
@@ -70,12 +58,13 @@ impl Worker {
     pub(super) fn create_machine(&self, now: Now, shard: ShardId, term: u64) -> Machine {
         let config = &self.config;
         let reader = self.create_native_reader(shard);
-        let forced_recovery_count = count_forced_recoveries(term);
+        let history_number = get_history_number(term);
         if shard == ShardId::CONTROL {
             let mut controller =
                 Controller::new(config.node, config.control.clone(), &config.bootstrap, reader);
             self.live_peers.keys().for_each(|&peer| controller.set_peer_reachability(peer, true));
-            controller.recover_map(forced_recovery_count, &self.map);
+            let plan = self.control_plan.as_ref();
+            controller.recover_map((now, config.node), history_number, &self.map, plan);
             return Machine::Controller(Box::new(controller));
         }
         let loader = ShardLoader::new(self.create_native_reader(shard));
@@ -90,7 +79,7 @@ impl Worker {
             self.map.generation,
             KernelConfig {
                 epoch_origin,
-                forced_recovery_count,
+                forced_recovery_count: history_number,
                 read_thread_cpu_time: config.read_thread_cpu_time,
                 ..config.kernel.clone()
             },

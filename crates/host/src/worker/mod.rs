@@ -33,17 +33,19 @@ use leader::{Leader, Machine};
 use leadership::set_kernel_shards;
 use migration::Migrations;
 use module_observer::ModuleObserver;
-pub(crate) use protocol::{Command, Event, OverrideKind, WorkerSummary};
+pub(crate) use protocol::{Command, Event, WorkerSummary};
 pub use protocol::{WorkerInput, WorkerOutput};
 use shard_scheduler::ShardScheduler;
 use stalls::StallDetector;
+pub(crate) use summary::NO_LEASE_MESSAGE;
+use vatwork_control::ControlPlan;
 use vatwork_kernel::{Kernel, visit_stored_modules};
-use vatwork_replication::{Event as ReplicationEvent, Replicator};
+use vatwork_replication::{Event as ReplicationEvent, FROZEN_HISTORY_NUMBER, Replicator};
 use vatwork_storage::StateStore;
 use vatwork_types::{
     DiskSpace, MonotonicTime, NodeId, Now, ShardId,
     abi::ModuleHash,
-    cluster_map::{ClusterMap, RECOVERY_VERSION_STEP, ShardPlacement},
+    cluster_map::{ClusterMap, ShardPlacement},
     engine::{Engine, ModuleStatus},
     request::{Request, RequestBody},
 };
@@ -67,10 +69,8 @@ pub struct Worker {
     former_leader_cuts: Vec<Cuts>,
     /// The term of each leadership whose state machine has not been created yet.
     pending_terms: BTreeMap<ShardId, u64>,
-    /// See [`Command::SetMapStale`].
-    is_map_stale: bool,
-    /// Until then, the leader of a shard that was forced here waits for the map to record that.
-    recording_deadlines: BTreeMap<ShardId, MonotonicTime>,
+    has_lease: bool,
+    control_plan: Option<ControlPlan>,
     shard_scheduler: ShardScheduler,
     failback: Failback,
     migrations: Migrations,
@@ -110,8 +110,8 @@ impl Worker {
             former_leader_cuts: Vec::new(),
             disk_spaces: Arc::default(),
             pending_terms: BTreeMap::new(),
-            is_map_stale: false,
-            recording_deadlines: BTreeMap::new(),
+            has_lease: false,
+            control_plan: None,
             shard_scheduler: ShardScheduler::default(),
             failback: Failback::default(),
             migrations: Migrations::new(config.formats.oldest_version),
@@ -206,10 +206,23 @@ impl Worker {
                     );
                 }
             }
-            Command::SupersedeMapVersion(version) => self.supersede_map_version(version),
-            Command::SetMapStale(is_stale) => {
-                self.is_map_stale = is_stale;
-                self.start_leaders(now);
+            Command::SetLease { is_held } => self.set_lease(now, is_held),
+            Command::RestartRecoveries => self.replicator.restart_recoveries(now.monotonic),
+            Command::SetControlPlan(plan) => {
+                self.control_plan = plan;
+                self.apply_map_to_replica(now, ShardId::CONTROL);
+            }
+            Command::DeliverSurvey(survey) => {
+                if let Some(Machine::Controller(controller)) = self.find_machine(ShardId::CONTROL) {
+                    controller.handle_survey(now, &survey);
+                }
+            }
+            Command::ForceReplica { shard, history_number } => {
+                if let Err(error) =
+                    self.replicator.force_sole_voter(now.monotonic, shard, history_number)
+                {
+                    tracing::warn!(%shard, %error, "cannot force the replica yet");
+                }
             }
             Command::BootstrapGroup { shard, is_disk_current } => {
                 self.bootstrap_group(now, shard, is_disk_current)
@@ -218,16 +231,9 @@ impl Worker {
             Command::DeliverAnswer { shard, answer } => self.deliver_answer(now, shard, answer),
             Command::ResetRoute(shard) => iter_kernels(&mut self.leaders)
                 .for_each(|kernel| kernel.handle_route_reset(now, shard)),
-            Command::Override { override_id, shard, kind } => {
-                let result = match kind {
-                    OverrideKind::VouchForDisk { is_disk_copied } => {
-                        self.replicator.vouch_for_disk(now.monotonic, shard, is_disk_copied)
-                    }
-                    OverrideKind::ForceSoleVoter => {
-                        self.force_sole_voter(now, shard).map(|()| true)
-                    }
-                };
-                self.events.push(Event::OverrideFinished { override_id, shard, result });
+            Command::VouchForDisk { vouch_id, shard, is_disk_copied } => {
+                let result = self.replicator.vouch_for_disk(now.monotonic, shard, is_disk_copied);
+                self.events.push(Event::VouchFinished { vouch_id, shard, result });
             }
             Command::ReleaseCaches => {
                 iter_kernels(&mut self.leaders).for_each(Kernel::release_caches);
@@ -306,35 +312,28 @@ impl Worker {
 
     fn set_map(&mut self, now: Now, map: Arc<ClusterMap>) {
         let previous_map = mem::replace(&mut self.map, map);
-        // Shard IDs only rise, so a missing shard up to this one is not new. It is abandoned if it
-        // is empty; otherwise a forced recovery has lost its placement, and its leader reports it.
+        // Shard IDs only rise, so a missing shard up to this one is not new. It has been abandoned,
+        // and is empty unless a forced recovery of the control group has lost its placement.
         let last_shard =
             previous_map.shards.keys().next_back().max(self.map.shards.keys().next_back()).copied();
         for shard in self.replicator.list_shards() {
-            if !self.map.shards.contains_key(&shard)
-                && Some(shard) <= last_shard
-                && self.is_replica_empty(shard)
-            {
-                tracing::info!(%shard, "deleting the empty replica of an abandoned shard");
-                self.replicator.abandon_group(now.monotonic, shard);
+            if !self.map.shards.contains_key(&shard) && Some(shard) <= last_shard {
+                if self.is_replica_empty(shard) {
+                    tracing::info!(%shard, "deleting the empty replica of an abandoned shard");
+                    self.replicator.abandon_group(now.monotonic, shard);
+                } else if self.leaders.contains_key(&shard) {
+                    self.replicator.resign_leadership(now.monotonic, shard);
+                }
             }
-            self.set_target_nodes(now, shard);
+            self.apply_map_to_replica(now, shard);
         }
         for kernel in iter_kernels(&mut self.leaders) {
             set_kernel_shards(kernel, &self.map, &self.config);
         }
         // The map may have ended a pending leadership.
         self.handle_replication_events(now);
-        self.supersede_map_version(self.map.version);
+        self.is_summary_stale = true;
         self.start_leaders(now);
-    }
-
-    fn supersede_map_version(&mut self, version: u64) {
-        if version >= RECOVERY_VERSION_STEP
-            && let Some(Machine::Controller(controller)) = self.find_machine(ShardId::CONTROL)
-        {
-            controller.supersede_map_version(version);
-        }
     }
 
     fn has_rows(&self, shard: ShardId) -> bool {
@@ -354,7 +353,7 @@ impl Worker {
             && !self.has_rows(shard)
     }
 
-    fn set_target_nodes(&mut self, now: Now, shard: ShardId) {
+    fn apply_map_to_replica(&mut self, now: Now, shard: ShardId) {
         if let Some(placement) = self.map.shards.get(&shard) {
             self.replicator.set_target_nodes(
                 now.monotonic,
@@ -363,9 +362,15 @@ impl Worker {
                 &placement.replicas,
             );
             self.replicator.set_preferred_leader(now.monotonic, shard, placement.preferred_leader);
-            let count = self.map.get_forced_recovery_count(shard);
-            self.replicator.set_recorded_recovery_count(now.monotonic, shard, count);
         }
+        let plan = self.control_plan.as_ref().filter(|_| shard == ShardId::CONTROL);
+        let number = match self.map.is_frozen(shard) {
+            true => FROZEN_HISTORY_NUMBER,
+            false => {
+                self.map.get_history_number(shard).max(plan.map_or(0, |plan| plan.history_number))
+            }
+        };
+        self.replicator.set_min_history_number(now.monotonic, shard, number);
     }
 
     fn set_liveness(&mut self, now: Now, peer: NodeId, boot_id: Option<u64>) {
@@ -423,7 +428,7 @@ impl Worker {
                 self.events.push(Event::LeaderChanged { shard, leader, term });
             }
             ReplicationEvent::ReplicaCreated { shard } => {
-                self.set_target_nodes(now, shard);
+                self.apply_map_to_replica(now, shard);
                 self.prepare_stored_modules(shard);
             }
             ReplicationEvent::ReplicaRemoved { shard } => {

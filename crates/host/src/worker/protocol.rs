@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use vatwork_control::{ControlPlan, Survey};
 use vatwork_replication::{Message, OverrideError};
 use vatwork_types::{
     DiskSpace, MonotonicTime, NodeId, ShardId, backup::CutId, cluster_map::ClusterMap,
@@ -37,10 +38,20 @@ pub enum Command {
         nodes: BTreeSet<NodeId>,
         is_complete: bool,
     },
-    /// While this is true, the map may lack a forced recovery, so no state machine starts.
-    SetMapStale(bool),
-    /// A peer has this map version. See [`vatwork_control::Controller::supersede_map_version`].
-    SupersedeMapVersion(u64),
+    /// Without a lease, no kernel runs. A worker starts without one.
+    SetLease {
+        is_held: bool,
+    },
+    /// The process has been paused for a whole lease. [`Self::SetPossibleMembers`] follows.
+    RestartRecoveries,
+    /// Only for the worker of the control group, as is [`Self::DeliverSurvey`].
+    SetControlPlan(Option<ControlPlan>),
+    DeliverSurvey(Survey),
+    /// Has no effect while the replica's log is not durable, so the host repeats it.
+    ForceReplica {
+        shard: ShardId,
+        history_number: u64,
+    },
     BootstrapGroup {
         shard: ShardId,
         /// The node cannot have lost a replica of `shard`.
@@ -65,11 +76,11 @@ pub enum Command {
         answer: ControlAnswer,
     },
     ResetRoute(ShardId),
-    /// Answered by [`Event::OverrideFinished`].
-    Override {
-        override_id: u64,
+    /// Answered by [`Event::VouchFinished`].
+    VouchForDisk {
+        vouch_id: u64,
         shard: ShardId,
-        kind: OverrideKind,
+        is_disk_copied: bool,
     },
     /// `peer` should be handed no leadership until `deadline`.
     MarkIneligible {
@@ -87,12 +98,6 @@ pub enum Command {
     BeginShutdown,
     ReleaseCaches,
     Tick,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum OverrideKind {
-    VouchForDisk { is_disk_copied: bool },
-    ForceSoleVoter,
 }
 
 impl Command {
@@ -140,8 +145,8 @@ pub enum Event {
     /// Follows the `Summary` that holds the new set.
     MonitoredPeersChanged,
     /// `result` tells whether the replica has changed.
-    OverrideFinished {
-        override_id: u64,
+    VouchFinished {
+        vouch_id: u64,
         shard: ShardId,
         result: Result<bool, OverrideError>,
     },
@@ -151,8 +156,10 @@ pub enum Event {
 pub struct WorkerSummary {
     pub replicas: Vec<ReplicaSummary>,
     pub monitored_peers: BTreeSet<NodeId>,
-    /// See [`vatwork_control::NodeReport::unlisted_shards`].
-    pub unlisted_shards: BTreeMap<ShardId, BTreeSet<NodeId>>,
+    /// The oldest map that any of `replicas` obeys.
+    pub map_version: u64,
+    /// See [`vatwork_control::ReplicaLog::awaited_nodes`].
+    pub awaited_nodes: BTreeMap<ShardId, BTreeSet<NodeId>>,
     /// A leader on this worker would have to wait for its modules.
     pub is_compiling: bool,
     pub is_catching_up: bool,
@@ -167,7 +174,8 @@ impl WorkerSummary {
         let Self {
             replicas,
             monitored_peers,
-            unlisted_shards,
+            map_version,
+            awaited_nodes,
             is_compiling,
             is_catching_up,
             proposed_entry_count,
@@ -175,7 +183,8 @@ impl WorkerSummary {
         } = other;
         self.replicas.extend_from_slice(replicas);
         self.monitored_peers.extend(monitored_peers);
-        self.unlisted_shards.extend(unlisted_shards.clone());
+        self.map_version = self.map_version.min(*map_version);
+        self.awaited_nodes.extend(awaited_nodes.clone());
         self.is_compiling |= is_compiling;
         self.is_catching_up |= is_catching_up;
         self.proposed_entry_count += proposed_entry_count;

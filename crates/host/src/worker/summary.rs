@@ -1,6 +1,6 @@
 //! Describes a worker's replicas to the host.
 
-use vatwork_replication::count_forced_recoveries;
+use vatwork_replication::{WaitReason, get_history_number};
 use vatwork_types::{
     ShardId,
     progress::WorkQueue,
@@ -8,6 +8,9 @@ use vatwork_types::{
 };
 
 use super::{Event, Leader, Machine, Worker, WorkerSummary};
+
+pub(crate) const NO_LEASE_MESSAGE: &str = "has no lease, because it reaches neither most nodes of \
+    the control group nor most nodes of the cluster";
 
 impl Worker {
     pub(crate) fn get_summary(&self) -> WorkerSummary {
@@ -19,17 +22,17 @@ impl Worker {
         }
         let shards = self.replicator.list_shards().into_iter();
         let replicas = Vec::from_iter(shards.filter_map(|shard| self.summarize_replica(shard)));
-        let unlisted_shards = (replicas.iter())
-            .filter(|&&ReplicaSummary { shard, role, .. }| {
-                role == ReplicaRole::Leader
-                    && !self.map.shards.contains_key(&shard)
-                    && self.has_rows(shard)
-            })
-            .map(|replica| (replica.shard, replica.voters.clone()))
-            .collect();
+        let waiting_replicas = replicas.iter().filter(|replica| replica.waiting_for.is_some());
+        let awaited_nodes = waiting_replicas.filter_map(|replica| {
+            match self.replicator.get_status(replica.shard)?.waiting_for? {
+                WaitReason::RecoveryAnswers { nodes } => Some((replica.shard, nodes)),
+                _ => None,
+            }
+        });
         WorkerSummary {
+            awaited_nodes: awaited_nodes.collect(),
             replicas,
-            unlisted_shards,
+            map_version: self.map.version,
             monitored_peers,
             is_compiling: !self.uncompiled_modules.is_empty(),
             is_catching_up: self.replicator.is_catching_up(),
@@ -61,12 +64,15 @@ impl Worker {
     fn summarize_replica(&self, shard: ShardId) -> Option<ReplicaSummary> {
         let status = self.replicator.get_status(shard)?;
         let is_leader = status.role == ReplicaRole::Leader;
-        let is_forced = shard != ShardId::CONTROL && count_forced_recoveries(status.term) > 0;
+        let is_forced = shard != ShardId::CONTROL && get_history_number(status.term) > 0;
         let (kernel, recovery_status) = match self.leaders.get(&shard).map(Leader::get_machine) {
             Some(Machine::Kernel(kernel)) => (Some(kernel), kernel.describe_forced_recovery()),
             Some(Machine::Loader(loader)) => (None, loader.describe_wait()),
             Some(Machine::Controller(controller)) => (None, controller.describe_restore()),
             Some(Machine::Migrator(migrator)) => (None, Some(migrator.describe_progress())),
+            None if is_leader && shard != ShardId::CONTROL && !self.has_lease => {
+                (None, Some(format!("the node {NO_LEASE_MESSAGE}")))
+            }
             // Only its kernel can tell whether a forced shard serves.
             None if is_leader && is_forced => {
                 (None, Some("the new leader has yet to check the forced recovery".to_owned()))
@@ -89,6 +95,7 @@ impl Worker {
             commit_index: status.commit_index,
             applied_index: status.applied_index,
             has_state: status.has_state,
+            is_log_incomplete: status.is_log_incomplete,
             log_bytes: status.log_bytes,
             waiting_for: status.waiting_for.map(|reason| reason.to_string()).or(recovery_status),
             stalls,

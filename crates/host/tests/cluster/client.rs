@@ -13,6 +13,7 @@ use vatwork_types::{
     },
     control::ControlRequest,
     hash_module,
+    inspect::{Query, Report},
     request::{RequestBody, Response, ShardRequest},
     session::{Capability, Command, CommandId, SessionOperation},
 };
@@ -114,6 +115,7 @@ fn unwrap_outcome(response: Response) -> Outcome {
 /// The only caller of one counter component.
 pub struct Counter {
     session: Session,
+    shard: ShardId,
     root: LocalName,
     verified_total: u64,
     unverified_request_ids: Vec<u64>,
@@ -133,10 +135,37 @@ impl Counter {
                 .unwrap();
         Self {
             session,
+            shard: component_shard,
             root: spawned.root.0,
             verified_total: 0,
             unverified_request_ids: Vec::new(),
         }
+    }
+
+    /// Continues from the same total in a new session, as a client does after a forced recovery.
+    /// The counter must be the first component of its shard.
+    pub fn reopen_session(&mut self, cluster: &mut Cluster, node: NodeId) {
+        self.session = Session::open(cluster, node, self.session.id.shard);
+        let query = ShardRequest::Inspect(Query::Components { after: None, limit: 1 });
+        let Response::Report(report) =
+            cluster.execute_request(node, OPERATOR, RequestBody::Shard(self.shard, query))
+        else {
+            panic!("the components were not listed")
+        };
+        let Report::Components(summaries) = *report else { panic!("unexpected report={report:?}") };
+        let import = SessionOperation::Import(Capability::Root(summaries[0].component));
+        let request_id = self.session.submit_operation(cluster, import);
+        let (Response::Imported(root), _) = cluster.wait_for_response(request_id) else {
+            panic!("the root was not imported")
+        };
+        self.root = root;
+    }
+
+    /// Submits an increment through `node` that is no part of the total, and returns its request ID.
+    pub fn submit_untracked_increment(&mut self, cluster: &mut Cluster, node: NodeId) -> u64 {
+        self.session.node = node;
+        self.submit_increment(cluster);
+        self.unverified_request_ids.pop().unwrap()
     }
 
     pub fn close_session(self, cluster: &mut Cluster) {

@@ -262,15 +262,8 @@ fn vouching_for_a_disk_ends_the_wait_for_a_dead_node() {
     );
     assert_eq!(result, Ok(Some(ControlResponse::VouchedShards((0..=3).map(ShardId).collect()))));
     counter.verify_increments(&mut cluster);
-    let request = ControlRequest::ForceSoleVoter {
-        node,
-        boot_id,
-        shard: ShardId(1),
-        log_position: None,
-        expiry_uptime_ms: None,
-    };
-    let result = cluster.execute_control(NodeId(1), request);
-    assert!(matches!(result, Err(RequestError::Conflict { .. })), "{result:?}");
+    let plan = cluster.preview_recovery(node, &[NodeId(3)].into()).unwrap();
+    assert_eq!(plan.shards, [].into());
 
     cluster.run_for(Duration::from_secs(1));
     let request = ControlRequest::ListAuditRecords { after: Some(1), limit: 10 };

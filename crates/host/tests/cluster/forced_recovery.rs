@@ -1,13 +1,14 @@
 //! Shards that an operator recovers from one replica. See `failures` for the placement.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, fmt::Debug, time::Duration};
 
-use vatwork_sim::cluster::{Cluster, OPERATOR};
+use vatwork_sim::cluster::{Cluster, KEY_HOLDER, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
     backup::{BackupRequest, RestoreStep},
     cluster_map::Grant,
     control::{ControlRequest, ControlResponse},
+    recovery::{NodeRemoval, RecoveryPlan},
     request::{RequestBody, RequestError, Response},
     session::SessionOperation,
     status::ShardHealth,
@@ -19,29 +20,24 @@ use crate::{
     setup::start_cluster,
 };
 
-/// Destroys the two nodes before `survivor`, and recovers `shards` from it.
-fn force_recovery(cluster: &mut Cluster, survivor: u32, shards: &[u32]) {
-    (survivor - 2..survivor).for_each(|node| cluster.crash_node(NodeId(node)));
+pub fn create_nodes(nodes: impl IntoIterator<Item = u32>) -> BTreeSet<NodeId> {
+    nodes.into_iter().map(NodeId).collect()
+}
+
+/// Destroys the two nodes before `survivor`, and recovers the cluster.
+fn force_recovery(cluster: &mut Cluster, survivor: u32) -> RecoveryPlan {
+    let lost_nodes = create_nodes(survivor - 2..survivor);
+    lost_nodes.iter().for_each(|&node| cluster.crash_node(node));
     cluster.run_for(Duration::from_secs(1));
     cluster.network.blocked_links.clear();
     cluster.run_for(Duration::from_secs(30));
-    let node = NodeId(survivor);
-    let boot_id = cluster.get_statuses()[&node].boot_id;
-    for shard in shards.iter().copied().map(ShardId) {
-        cluster.commit_log.lock().accept_data_loss(shard);
-        cluster
-            .execute_control(
-                node,
-                ControlRequest::ForceSoleVoter {
-                    node,
-                    boot_id,
-                    shard,
-                    log_position: None,
-                    expiry_uptime_ms: None,
-                },
-            )
-            .unwrap();
-    }
+    cluster.recover_cluster(NodeId(survivor), &lost_nodes).unwrap()
+}
+
+#[track_caller]
+pub fn assert_refused<T: Debug>(result: Result<T, RequestError>, expected: &str) {
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains(expected), "message={message}");
 }
 
 fn get_refusal(cluster: &mut Cluster, session: &Session) -> RequestError {
@@ -61,7 +57,7 @@ fn a_shard_that_lost_only_local_commits_grows_back_with_new_names() {
     cluster.run_for(Duration::from_secs(1));
     cluster.isolate_node(NodeId(6));
     let lost_session = Session::open(&mut cluster, NodeId(1), ShardId(2));
-    force_recovery(&mut cluster, 6, &[2, 4, 6]);
+    force_recovery(&mut cluster, 6);
     cluster.wait_until_healthy();
 
     counter.verify_increments(&mut cluster);
@@ -82,7 +78,7 @@ fn a_shard_that_lost_an_exchange_with_another_does_not_serve() {
     let session = Session::open(&mut cluster, NodeId(1), ShardId(2));
     cluster.isolate_node(NodeId(6));
     counter.verify_increments(&mut cluster);
-    force_recovery(&mut cluster, 6, &[2, 4, 6]);
+    force_recovery(&mut cluster, 6);
     cluster.run_for(Duration::from_secs(10));
 
     let summaries = cluster.get_shard_summaries();
@@ -103,23 +99,23 @@ fn a_control_group_that_lost_map_changes_continues_from_the_newest_map() {
     };
     cluster.isolate_node(NodeId(3));
     let lost_shard = add_shard(&mut cluster, "first");
-    force_recovery(&mut cluster, 3, &[0, 1, 3, 5]);
+    force_recovery(&mut cluster, 3);
     assert_ne!(add_shard(&mut cluster, "second"), lost_shard);
     cluster.wait_until(|cluster| {
         cluster.processes.values().all(|process| process.map.as_ref().unwrap().shards.len() == 9)
     });
 }
 
-/// With `is_cached_map_stale`, the survivor hears from no peer until it leads the control group.
-fn recover_control_group_of_grown_cluster(is_cached_map_stale: bool) {
+#[test]
+fn forced_control_group_of_a_grown_cluster_lists_a_shard_that_its_survivor_has_missed() {
     let mut cluster = start_cluster(1);
     let request = ControlRequest::SetReplicaCount { replica_count: 3 };
     cluster.execute_control(NodeId(1), request).unwrap();
     (2..=6).for_each(|node| cluster.start_node(NodeId(node)));
     cluster.run_for(Duration::from_secs(60));
-    let voters = Vec::from_iter(cluster.get_map().shards[&ShardId::CONTROL].replicas.clone());
-    let (survivor, lost_nodes) = (voters[0], &voters[1..]);
-    let gateway = (1..=6).map(NodeId).find(|node| !voters.contains(node)).unwrap();
+    let mut lost_nodes = cluster.get_map().shards[&ShardId::CONTROL].replicas.clone();
+    let gateway = (1..=6).map(NodeId).find(|node| !lost_nodes.contains(node)).unwrap();
+    let survivor = lost_nodes.pop_first().unwrap();
     cluster.isolate_node(survivor);
     cluster.run_for(Duration::from_secs(4));
     let shard = (0..10)
@@ -128,109 +124,153 @@ fn recover_control_group_of_grown_cluster(is_cached_map_stale: bool) {
             cluster.execute_control(gateway, request).unwrap();
             let map = cluster.get_map();
             let (&shard, placement) = map.shards.last_key_value().unwrap();
-            lost_nodes.iter().any(|node| !placement.replicas.contains(node)).then_some(shard)
+            (!lost_nodes.is_subset(&placement.replicas)).then_some(shard)
         })
         .unwrap();
     let mut counter = Counter::deploy(&mut cluster, gateway, shard, shard);
+    counter.verify_increments(&mut cluster);
     let lost_version = cluster.get_map().version;
 
     lost_nodes.iter().for_each(|&node| cluster.crash_node(node));
-    if !is_cached_map_stale {
-        cluster.network.blocked_links.clear();
-    }
     cluster.run_for(Duration::from_secs(10));
-    cluster.commit_log.lock().accept_data_loss(ShardId::CONTROL);
-    let boot_id = cluster.get_statuses()[&survivor].boot_id;
-    let request = ControlRequest::ForceSoleVoter {
-        node: survivor,
-        boot_id,
-        shard: ShardId::CONTROL,
-        log_position: None,
-        expiry_uptime_ms: None,
-    };
-    cluster.execute_control(survivor, request).unwrap();
-    cluster.run_for(Duration::from_secs(1));
+    assert_refused(cluster.recover_cluster(survivor, &lost_nodes), "does not answer");
     cluster.network.blocked_links.clear();
-    cluster.run_for(Duration::from_secs(60));
-
+    cluster.recover_cluster(survivor, &lost_nodes).unwrap();
+    cluster.wait_until_healthy();
     for process in cluster.processes.values() {
         let map = process.map.as_ref().unwrap();
         assert!(map.version > lost_version && map.shards.contains_key(&shard), "{map:?}");
     }
+    counter.reopen_session(&mut cluster, gateway);
     counter.verify_increments(&mut cluster);
 }
 
 #[test]
-fn forced_control_group_of_a_grown_cluster_continues_from_the_cached_map() {
-    recover_control_group_of_grown_cluster(false);
-}
-
-#[test]
-fn shard_that_a_forced_control_group_has_lost_keeps_its_data_and_is_listed_again() {
-    recover_control_group_of_grown_cluster(true);
-}
-
-#[test]
-fn revocation_that_a_forced_control_group_has_lost_is_repeated_by_any_node_that_has_it() {
+fn recovery_of_the_control_group_needs_a_key_and_revokes_every_token() {
     let mut cluster = start_cluster(6);
     let token = create_token(&mut cluster, Grant::Viewer).token;
     cluster.run_for(Duration::from_secs(3));
-    let (survivor, informed_node, shard) = (NodeId(3), NodeId(4), ShardId::CONTROL);
-    [3, 5, 6].into_iter().for_each(|node| cluster.isolate_node(NodeId(node)));
+    (3..=6).for_each(|node| cluster.isolate_node(NodeId(node)));
     cluster.execute_control(NodeId(1), ControlRequest::RevokeToken { token }).unwrap();
-    cluster.run_for(Duration::from_secs(5));
-    [1, 2, 4].into_iter().for_each(|node| cluster.crash_node(NodeId(node)));
+    let (node, lost_nodes) = (NodeId(4), create_nodes([1, 2]));
+    lost_nodes.iter().for_each(|&node| cluster.crash_node(node));
     cluster.run_for(Duration::from_secs(1));
     cluster.network.blocked_links.clear();
-    cluster.commit_log.lock().accept_data_loss(shard);
-    let boot_id = cluster.get_statuses()[&survivor].boot_id;
-    let request = ControlRequest::ForceSoleVoter {
-        node: survivor,
-        boot_id,
-        shard,
-        log_position: None,
-        expiry_uptime_ms: None,
-    };
-    cluster.execute_control(survivor, request).unwrap();
-    cluster.run_for(Duration::from_secs(60));
+    cluster.run_for(Duration::from_secs(2));
     assert!(cluster.get_map().tokens.contains_key(&token), "the revocation was not lost");
 
-    cluster.start_node(informed_node);
-    for _ in 0..3000 {
-        cluster.run_for(Duration::from_millis(1));
-        let map = cluster.processes[&informed_node].map.as_ref();
-        assert!(map.is_none_or(|map| !map.tokens.contains_key(&token)), "{map:?}");
-    }
+    let ticket = cluster.preview_recovery(node, &lost_nodes).unwrap().ticket;
+    let request = ControlRequest::StartRecovery { lost_nodes: lost_nodes.clone(), ticket };
+    assert_refused(cluster.execute_control(node, request), "private key");
+    cluster.recover_cluster(node, &lost_nodes).unwrap();
     for process in cluster.processes.values() {
         let map = process.map.as_ref().unwrap();
-        assert!(map.revoked_tokens.contains(&token) && !map.tokens.contains_key(&token), "{map:?}");
-        assert!(map.version >= 1 << 40, "{map:?}");
+        assert_eq!(map.revoked_tokens, [OPERATOR.token, token].into());
+        assert_eq!(map.removed_nodes, lost_nodes);
     }
 }
 
 #[test]
-fn delayed_copy_of_a_forced_recovery_is_refused() {
-    for has_position in [false, true] {
-        let mut cluster = start_cluster(6);
-        let (node, shard) = (NodeId(6), ShardId(2));
-        let status = cluster.get_statuses().remove(&node).unwrap();
-        let replica = status.replicas.iter().find(|replica| replica.shard == shard).unwrap();
-        let log_position = has_position.then_some((replica.last_term, replica.last_index));
-        force_recovery(&mut cluster, 6, &[2, 4, 6]);
-        cluster.wait_until_healthy();
-        cluster.isolate_node(node);
-        cluster.run_for(Duration::from_secs(5));
-        let boot_id = status.boot_id;
-        let request = ControlRequest::ForceSoleVoter {
-            node,
-            boot_id,
-            shard,
-            log_position,
-            expiry_uptime_ms: None,
-        };
-        let result = cluster.execute_control(node, request);
-        assert!(matches!(result, Err(RequestError::Conflict { .. })), "result={result:?}");
+fn delayed_copy_of_a_recovery_changes_nothing() {
+    let (mut cluster, node, lost_nodes) = (start_cluster(6), NodeId(6), create_nodes([4, 5]));
+    let plan = force_recovery(&mut cluster, 6);
+    cluster.wait_until_healthy();
+    let map = cluster.get_map();
+    let request =
+        ControlRequest::StartRecovery { lost_nodes: lost_nodes.clone(), ticket: plan.ticket };
+    assert_refused(cluster.execute_control(NodeId(1), request), "expired");
+    let shards = plan.shards.into_keys().map(|shard| (shard, 0)).collect();
+    let removal = NodeRemoval { lost_nodes: lost_nodes.clone(), excused_nodes: [].into(), shards };
+    assert_refused(
+        cluster.execute_control(node, ControlRequest::RemoveLostNodes(removal)),
+        "outdated",
+    );
+    assert!(cluster.recover_cluster(node, &lost_nodes).unwrap().is_complete());
+    assert_eq!(cluster.get_map(), map);
+}
+
+#[test]
+fn recovery_is_refused_before_any_change_unless_it_knows_the_newest_log() {
+    let (mut cluster, node) = (start_cluster(6), NodeId(1));
+    assert_refused(
+        cluster.recover_cluster(node, &create_nodes([9])),
+        "node=9 is not in the cluster",
+    );
+    assert_refused(cluster.recover_cluster(node, &create_nodes([1])), "node=1 is running");
+    assert_refused(cluster.recover_cluster(node, &create_nodes([4])), "node=4 is running");
+    (4..=5).for_each(|node| cluster.crash_node(NodeId(node)));
+    cluster.run_for(Duration::from_secs(2));
+    assert_refused(cluster.recover_cluster(node, &create_nodes([4])), "node=5 does not answer");
+    cluster.crash_node(NodeId(6));
+    assert_refused(
+        cluster.recover_cluster(node, &create_nodes(4..=6)),
+        "no remaining node has the data",
+    );
+    assert_eq!(cluster.get_map().removed_nodes, [].into());
+
+    (4..=6).for_each(|node| cluster.start_node(NodeId(node)));
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn start_recovers_no_shard_that_its_preview_did_not_show() {
+    let (mut cluster, node, lost_nodes) = (start_cluster(6), NodeId(1), create_nodes([4, 5]));
+    lost_nodes.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.run_for(Duration::from_secs(2));
+    let mut ticket = cluster.preview_recovery(node, &lost_nodes).unwrap().ticket;
+    ticket.shards.pop_first();
+    let request = ControlRequest::StartRecovery { lost_nodes, ticket };
+    assert_refused(cluster.execute_control(node, request), "than the preview showed");
+    assert_eq!(cluster.get_map().removed_nodes, [].into());
+}
+
+#[test]
+fn lost_minority_is_removed_without_a_new_history() {
+    let mut cluster = start_cluster(6);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(2), ShardId(2));
+    let lost_nodes = create_nodes([3, 4]);
+    lost_nodes.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(cluster.recover_cluster(NodeId(1), &lost_nodes).unwrap().shards, [].into());
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.get_map().history_numbers, [].into());
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn restarted_majority_that_waits_for_a_lost_voter_is_recovered() {
+    let mut cluster = start_cluster(3);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(3), ShardId(1), ShardId(1));
+    cluster.isolate_node(NodeId(3));
+    counter.reopen_session(&mut cluster, NodeId(2));
+    counter.verify_increments(&mut cluster);
+    (1..=3).for_each(|node| cluster.crash_node(NodeId(node)));
+    cluster.network.blocked_links.clear();
+    (2..=3).for_each(|node| cluster.start_node(NodeId(node)));
+    cluster.run_for(Duration::from_secs(5));
+    let plan = cluster.recover_cluster(NodeId(3), &create_nodes([1])).unwrap();
+    assert_eq!(plan.shards[&ShardId(1)].survivor, NodeId(2));
+    counter.reopen_session(&mut cluster, NodeId(3));
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn running_nodes_that_have_lost_their_disks_stay_members() {
+    let mut cluster = start_cluster(3);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(3), ShardId(1), ShardId(1));
+    counter.verify_increments(&mut cluster);
+    cluster.run_for(Duration::from_secs(1));
+    for node in create_nodes([1, 2]) {
+        cluster.crash_node(node);
+        cluster.disks.remove(&node);
+        cluster.start_node(node);
     }
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.recover_cluster(NodeId(1), &[].into()).unwrap().shards.len(), 4);
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.get_map().nodes.len(), 3);
+    counter.reopen_session(&mut cluster, NodeId(1));
+    counter.verify_increments(&mut cluster);
 }
 
 #[test]
@@ -252,28 +292,13 @@ fn delayed_copy_of_a_vouch_is_refused_and_a_new_vouch_is_not() {
 }
 
 #[test]
-fn expired_overrides_are_refused() {
-    let (mut cluster, node, shard) = (start_cluster(3), NodeId(3), ShardId(1));
-    cluster.isolate_node(node);
+fn expired_vouch_is_refused() {
+    let (mut cluster, node) = (start_cluster(3), NodeId(3));
     let status = cluster.get_statuses().remove(&node).unwrap();
     let (boot_id, expiry_uptime_ms) = (status.boot_id, Some(status.uptime_ms + 5_000));
     cluster.run_for(Duration::from_secs(6));
-    for request in [
-        ControlRequest::ForceSoleVoter {
-            node,
-            boot_id,
-            shard,
-            log_position: None,
-            expiry_uptime_ms,
-        },
-        ControlRequest::VouchForDisk { node, boot_id, expiry_uptime_ms },
-    ] {
-        let result = cluster.execute_control(node, request);
-        assert!(
-            matches!(&result, Err(RequestError::Conflict { message }) if message.contains("expired")),
-            "result={result:?}"
-        );
-    }
+    let request = ControlRequest::VouchForDisk { node, boot_id, expiry_uptime_ms };
+    assert_refused(cluster.execute_control(node, request), "expired");
 }
 
 /// Each new leader repeats the comparison, so an operator can have seen its result already.
@@ -283,8 +308,17 @@ fn replacement_waits_until_the_leader_has_compared_its_channels() {
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(2));
     cluster.isolate_node(NodeId(6));
     counter.verify_increments(&mut cluster);
-    force_recovery(&mut cluster, 6, &[4, 6, 2]);
+    let lost_nodes = create_nodes([4, 5]);
+    lost_nodes.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.network.blocked_links.clear();
+    cluster.run_for(Duration::from_secs(2));
+    cluster.advance_recovery(NodeId(6), &lost_nodes).unwrap();
+    cluster.poll_condition(Duration::from_micros(100), |cluster| {
+        cluster.processes[&NodeId(6)].map.as_ref().unwrap().get_history_number(ShardId(2)) == 1
+    });
     cluster.isolate_node(NodeId(6));
+    cluster.run_for(Duration::from_millis(500));
     let begin = BackupRequest::Restore([1; 32], RestoreStep::BeginReplacement);
     let request_id =
         cluster.submit_request(NodeId(6), OPERATOR, RequestBody::Backup(ShardId(2), begin));
@@ -299,61 +333,23 @@ fn replacement_waits_until_the_leader_has_compared_its_channels() {
     assert!(summary.waiting_for.concat().contains("replacement is unfinished"));
 }
 
-/// The map does not list the preferred leaders as down yet, so the first answers go to them.
 #[test]
-fn answers_reach_a_forced_shard_whose_preferred_leader_is_down() {
+fn answers_reach_a_forced_shard_whose_preferred_leader_is_lost() {
     let mut cluster = start_cluster(12);
     // Idle peers get no announcement of a new leader.
     cluster.run_for(Duration::from_secs(90));
-    let node = NodeId(6);
-    let boot_id = cluster.get_statuses()[&node].boot_id;
-    let map = cluster.get_map();
-    cluster.crash_node(NodeId(4));
-    cluster.crash_node(NodeId(5));
-    cluster.wait_until(|cluster| {
-        cluster.get_statuses()[&node].replicas.iter().all(|replica| replica.leader.is_none())
-    });
-    for shard in map.iter_node_shards(node) {
-        cluster.commit_log.lock().accept_data_loss(shard);
-        let request = ControlRequest::ForceSoleVoter {
-            node,
-            boot_id,
-            shard,
-            log_position: None,
-            expiry_uptime_ms: None,
-        };
-        cluster.execute_control(node, request).unwrap();
-    }
-    assert!(cluster.get_map().down_nodes.is_empty());
+    force_recovery(&mut cluster, 6);
     cluster.wait_until_healthy();
 }
 
 #[test]
 fn overrides_reach_the_audit_log_once_although_their_node_loses_power_first() {
-    let (mut cluster, node, shard) = (start_cluster(6), NodeId(6), ShardId(2));
+    let (mut cluster, node) = (start_cluster(6), NodeId(6));
+    force_recovery(&mut cluster, 6);
     let boot_id = cluster.get_statuses()[&node].boot_id;
     cluster.isolate_node(node);
-    (4..6).for_each(|node| cluster.crash_node(NodeId(node)));
-    cluster.run_for(Duration::from_secs(5));
-    cluster.commit_log.lock().accept_data_loss(shard);
-    cluster
-        .execute_control(
-            node,
-            ControlRequest::VouchForDisk { node, boot_id, expiry_uptime_ms: None },
-        )
-        .unwrap();
-    cluster
-        .execute_control(
-            node,
-            ControlRequest::ForceSoleVoter {
-                node,
-                boot_id,
-                shard,
-                log_position: None,
-                expiry_uptime_ms: None,
-            },
-        )
-        .unwrap();
+    let request = ControlRequest::VouchForDisk { node, boot_id, expiry_uptime_ms: None };
+    cluster.execute_control(node, request).unwrap();
     cluster.run_for(Duration::from_millis(10));
     for _ in 0..2 {
         cluster.crash_node(node);
@@ -367,11 +363,11 @@ fn overrides_reach_the_audit_log_once_although_their_node_loses_power_first() {
     else {
         panic!("the audit log was not listed");
     };
-    for action in ["vouch for the disk", "force the sole voter of shard=2"] {
+    for (action, principal) in [("vouch for the disk", OPERATOR), ("recover shard=2", KEY_HOLDER)] {
         let matches = records.iter().filter(|record| record.action.starts_with(action));
         assert_eq!(
             Vec::from_iter(matches.map(|record| record.token)),
-            [OPERATOR.token],
+            [principal.token],
             "{action}"
         );
     }

@@ -16,9 +16,7 @@ use crate::{
     storage::{
         Key, KeyRange, decode, encode,
         rows::ShardHeader,
-        schema::{
-            ComparedPeersKey, ComponentKey, EpochFenceKey, HeaderKey, RestoreKey, SCHEMA_VERSION,
-        },
+        schema::{ComponentKey, EpochFenceKey, HeaderKey, RestoreKey, SCHEMA_VERSION},
     },
 };
 
@@ -129,8 +127,7 @@ impl ShardLoader {
 
     fn check_replacement(&self) -> Result<(), RequestError> {
         if !self.is_replaceable && !self.has_unfinished_replacement() {
-            let message =
-                "only a shard that cannot serve after `cluster force-recover` can be replaced";
+            let message = "only a shard that cannot serve after `cluster recover` can be replaced";
             return Err(RequestError::Conflict { message: message.to_owned() });
         }
         Ok(())
@@ -180,7 +177,6 @@ impl ShardLoader {
         header.forced_recovery_count = 0;
         let fences = KeyRange::from_prefix::<EpochFenceKey>(());
         self.state.delete_range(&fences.start, &fences.end);
-        self.state.delete(&ComparedPeersKey(()).to_bytes());
         header.epoch = u64::from(generation) << 32 | u64::from(header.epoch as u32);
         self.state.put(&HeaderKey(()).to_bytes(), encode(&header));
     }

@@ -259,9 +259,6 @@ impl Kernel {
         self.store_open_segments();
         for peer in std::mem::take(&mut self.channels.urgent_peers) {
             self.channels.lazy_peers.remove(&peer);
-            if self.is_comparison_pending(peer) {
-                continue;
-            }
             let frame = self.build_frame(peer);
             let (payload, expects_reply) = (frame.to_bytes(), frame.expects_reply());
             let is_background = self.channels.get_link_mut(peer).end_frame();

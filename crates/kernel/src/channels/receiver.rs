@@ -19,7 +19,6 @@ impl Kernel {
         let Some(frame) = Frame::from_bytes(bytes) else { return };
         if frame.receiver_epoch > self.names.get_epoch() as u32
             || frame.sender_epoch < self.get_fence(peer)
-            || self.is_comparison_pending(peer)
         {
             return;
         }

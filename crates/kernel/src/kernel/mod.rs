@@ -38,8 +38,8 @@ use crate::{
     storage::{
         CacheAccount, Store,
         schema::{
-            ChargeKey, ComparedPeersKey, ConfirmedEpochKey, EpochFenceKey, FailedWatcherKey,
-            HeaderKey, OrderingSwitchKey, SCHEMA_VERSION,
+            ChargeKey, ConfirmedEpochKey, EpochFenceKey, FailedWatcherKey, HeaderKey,
+            OrderingSwitchKey, SCHEMA_VERSION,
         },
     },
     time::{alarms::Alarms, service_clock::ServiceClock},
@@ -66,8 +66,6 @@ pub struct Kernel {
     pub(crate) disk_limits: DiskLimits,
     pub(crate) executions: Executions,
     pub(crate) forced_recovery: Option<ForcedRecovery>,
-    /// When to query the shards that were listed only after this one's forced recovery.
-    pub(crate) late_comparison_time: Option<MonotonicTime>,
     pub(crate) forwarding: Forwarding,
     pub(crate) ingress: Ingress,
     pub(crate) lifecycle: Lifecycle,
@@ -110,7 +108,6 @@ impl Kernel {
         store.body_sharing = config.body_sharing;
         let is_new = store.load_table::<HeaderKey>().is_empty();
         store.load_table::<EpochFenceKey>();
-        store.load_table::<ComparedPeersKey>();
         let header = store.get_header_mut();
         assert!(
             is_new || header.schema_version == SCHEMA_VERSION,
@@ -130,7 +127,6 @@ impl Kernel {
             clock: ServiceClock::new(header.service_time_us, now.monotonic),
             garbage: GarbageQueue::new(header.garbage.end - header.garbage.start),
             forced_recovery: is_forced.then(|| ForcedRecovery::new(seed, &mut store)),
-            late_comparison_time: None,
             cache_account: CacheAccount::new(config.cache_usage.clone()),
             channels: Channels::new(config.lazy_frame_delay),
             admission: Admission::new(config.queue_budget_bytes),
@@ -242,7 +238,6 @@ impl Kernel {
     /// Sets the shards that new components can be placed in, each with whether it is dedicated.
     pub fn set_shards(&mut self, shards: impl IntoIterator<Item = (ShardId, bool)>) {
         self.lifecycle.set_shards(shards);
-        self.schedule_late_comparisons();
     }
 
     pub fn release_caches(&mut self) {

@@ -30,7 +30,7 @@ impl Kernel {
         }
         let deadlines =
             [self.commit_deadline, self.channels.get_deadline(), self.scheduler.get_deadline(now)];
-        deadlines.into_iter().chain([self.late_comparison_time]).flatten().min()
+        deadlines.into_iter().flatten().min()
     }
 
     /// Runs steps until each class has either no work or no budget left.
@@ -97,7 +97,6 @@ impl LeaderStateMachine for Kernel {
         }
         self.apply_waiting_frames();
         self.run_channel_tick();
-        self.send_late_comparisons();
         self.run_clock_checkpoint();
         self.expire_letter_report();
         self.free_new_garbage();

@@ -130,11 +130,8 @@ impl Losses {
                 self.add_message(*message, "in its sender's flow queue");
             }
         });
-        let compared_peers = read_row(reader, ComparedPeersKey(()));
         visit_rows(reader, |SegmentKey(peer, sequence), segment| {
-            // The cursor of a peer that was never compared counts only lost segments.
-            let may_be_sent = compared_peers.as_ref().is_none_or(|peers| peers.contains(&peer));
-            let other_end = survey.channels.get(&(peer, shard)).filter(|_| may_be_sent);
+            let other_end = survey.channels.get(&(peer, shard));
             if other_end.is_some_and(|channel| sequence < channel.next_inbound_sequence) {
                 return;
             }

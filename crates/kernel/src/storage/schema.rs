@@ -298,8 +298,6 @@ define_tables! {
     41 Lazy confirmed_epoch: ConfirmedEpochKey(unit: ()) => u32;
     /// For each shard that has been forced, a sequence number above those of its lost epochs.
     42 Resident epoch_fences: EpochFenceKey(shard: ShardId) => u32;
-    /// The shards whose channels agree with this one's since its last forced recovery, if it had one.
-    134 Resident compared_peers: ComparedPeersKey(unit: ()) => std::collections::BTreeSet<ShardId>;
 
     /// The ancestry of each component that another one spawned.
     44 Lazy tree_members: TreeMemberKey(component: HolderId) => crate::trees::TreeMember;

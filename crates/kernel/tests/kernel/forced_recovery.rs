@@ -63,16 +63,6 @@ impl Scenario {
         self.client.run_for(Duration::from_secs(1));
     }
 
-    /// Sends `message_count` messages to shard 2, before the cluster map of shard 1 lists it.
-    fn send_before_listing(&mut self, message_count: u64) {
-        self.client.open_session();
-        [self.sender, self.target] = self.owners.map(|owner| self.client.import_root(owner));
-        self.send_segment(message_count);
-        self.client.run_for(Duration::from_secs(1));
-        self.client.get_shard(1).kernel.set_shards([1, 2].map(|shard| (ShardId(shard), false)));
-        self.client.run_for(Duration::from_secs(1));
-    }
-
     #[track_caller]
     fn assert_conflict(&mut self, expected: &str) {
         assert_eq!(self.client.list_lost_shards(), [ShardId(1)].into());
@@ -188,33 +178,7 @@ fn replica_waits_for_an_unlisted_shard_with_which_it_has_a_channel() {
 }
 
 #[test]
-fn forced_shard_stops_if_a_shard_that_is_listed_later_has_seen_lost_commits() {
-    for is_restarted in [false, true] {
-        let mut client = Client::new(2);
-        let sender = client.spawn_service(1).root;
-        let sender_owner = client.identify_owner(sender);
-        client.run_until_idle();
-        let state = client.copy_state(1);
-        let target = client.spawn_service(2).root;
-        let owners = [sender_owner, client.identify_owner(target)];
-        let mut scenario = Scenario { client, sender, target, owners };
-        scenario.send_segment(3);
-        scenario.client.run_until_idle();
-
-        scenario.force_with_stale_map(state);
-        scenario.send_before_listing(5);
-        if is_restarted {
-            scenario.client.restart_leader(1);
-            scenario.client.run_for(Duration::from_secs(1));
-        }
-        let plan = scenario.client.plan_replacements();
-        assert_eq!(plan.reports[&ShardId(1)].dead_letter_count, 5);
-        scenario.assert_conflict("the forced replica lacks commits");
-    }
-}
-
-#[test]
-fn forced_shard_sends_to_a_later_shard_after_comparing_their_channel() {
+fn forced_shard_sends_to_a_shard_that_is_added_later() {
     let mut client = Client::new(2);
     client.run_until_idle();
     let state = client.copy_state(1);

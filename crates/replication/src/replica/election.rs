@@ -108,6 +108,13 @@ impl Replica {
         self.observe_role(environment);
     }
 
+    pub fn resign_leadership(&mut self, environment: &mut Environment) {
+        if self.is_leader() {
+            self.step_down(environment);
+            self.schedule_immediate_step();
+        }
+    }
+
     /// Reacts to a change of role, leader or term. It follows every call that can cause one.
     pub(super) fn observe_role(&mut self, environment: &mut Environment) {
         let (shard, term) = (self.shard, self.raft.term);

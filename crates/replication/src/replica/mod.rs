@@ -4,9 +4,9 @@
 //! which would let a leader's stalled disk stall the group.
 
 mod apply;
-mod divergence;
 mod election;
 mod handover;
+mod histories;
 mod leadership;
 mod non_voters;
 mod open;
@@ -20,7 +20,7 @@ mod spare_voters;
 use raft::{Raft, StateRole};
 use vatwork_types::{MonotonicTime, NodeId, ReplicaId, ShardId, status::ReplicaRole};
 
-pub use self::open::count_forced_recoveries;
+pub use self::histories::{FROZEN_HISTORY_NUMBER, get_history_number};
 use self::{
     election::Election, leadership::Leadership, persistence::Persistence, recovery::Recovery,
     snapshot_receiver::IncomingSnapshot,
@@ -30,7 +30,7 @@ use crate::{
     entry_log::EntryLog,
     environment::Environment,
     membership::{Address, Membership, Position, Target},
-    message::Body,
+    message::{Body, SnapshotChunk, TransferId},
     raft_message::{RaftBody, RaftMessage},
 };
 
@@ -50,10 +50,8 @@ pub(crate) struct Replica {
     incoming_snapshot: Option<IncomingSnapshot>,
     persistence: Persistence,
     recovery: Recovery,
-    /// The leader of a diverged history that has fenced this replica.
-    fencing_leader: Option<NodeId>,
-    /// The highest forced-recovery count that the host knows any history of the group to have.
-    recorded_recovery_count: u64,
+    /// The replica ignores the leaders and candidates of every history below this one.
+    min_history_number: u64,
     election: Election,
     /// The default unless this replica leads.
     leadership: Leadership,
@@ -109,10 +107,8 @@ impl Replica {
         if self.is_removed() {
             return;
         }
-        if !self.is_fenced() {
-            self.advance_recovery(environment);
-            self.advance_election(environment);
-        }
+        self.advance_recovery(environment);
+        self.advance_election(environment);
         self.advance_leadership(environment);
         self.persist_changes(environment);
         self.send_raft_messages(environment);
@@ -133,6 +129,9 @@ impl Replica {
             return;
         }
         match body {
+            Body::Raft(RaftMessage { term, .. })
+            | Body::SnapshotChunk(SnapshotChunk { transfer: TransferId { term, .. }, .. })
+                if self.is_term_superseded(term) => {}
             Body::Raft(message) => self.handle_raft_message(environment, sender, message),
             Body::FindLeader => self.handle_leaderless_peer(environment, sender),
             Body::Recovering { boot_id } => {
@@ -224,17 +223,15 @@ impl Replica {
             commit_index: log.committed,
             applied_index: if self.has_state { log.applied } else { 0 },
             has_state: self.has_state,
+            is_log_incomplete: self.recovery.is_log_incomplete(),
             log_bytes: log.store.get_bytes_after(0),
             waiting_for: self.get_wait_reason(),
         }
     }
 
     fn get_wait_reason(&self) -> Option<WaitReason> {
-        if let Some(leader) = self.fencing_leader {
-            return Some(WaitReason::DivergedHistory { leader });
-        }
         if self.is_superseded() && self.get_leader().is_none() {
-            return Some(WaitReason::ForcedSurvivor);
+            return Some(WaitReason::ForcedRecovery);
         }
         if !self.has_state && !self.recovery.is_recovering() {
             let snapshot = self.incoming_snapshot.as_ref();

@@ -3,27 +3,18 @@
 use std::ops::Range;
 
 use raft::{Raft, RaftState, Storage, eraftpb::HardState};
-use vatwork_storage::{LogRecord, get_fencing_leader, is_log_incomplete, mark_log_incomplete};
+use vatwork_storage::{LogRecord, is_log_incomplete, mark_log_incomplete};
 use vatwork_types::ShardId;
 
 use super::{Replica, leadership::MAX_INFLIGHT_APPENDS, persistence::Persistence};
 use crate::{
-    Event, OpenError, OverrideError,
+    Event, OpenError,
     entry_log::EntryLog,
     environment::Environment,
     membership::{Address, MemberRole, Membership, Position, Serial},
     message::StateDescriptor,
     record::{ReplicaRecord, decode_applied_state},
 };
-
-/// Far more terms than elections can use up.
-const MAX_UNKNOWN_TERM_COUNT: u64 = 1 << 32;
-
-/// How often a group had been forced to a sole voter when `term` began. A survivor that had missed a
-/// forced recovery skips values.
-pub fn count_forced_recoveries(term: u64) -> u64 {
-    term / MAX_UNKNOWN_TERM_COUNT
-}
 
 /// A lower bound of the commit index, which is not stored.
 ///
@@ -80,7 +71,7 @@ fn skip_missing_entries(
     Ok(())
 }
 
-fn create_raft(
+pub(super) fn create_raft(
     environment: &Environment,
     record: &ReplicaRecord,
     mut log: EntryLog,
@@ -123,8 +114,7 @@ impl Replica {
             has_state: record.base.index == 0,
             incoming_snapshot: None,
             recovery: Default::default(),
-            fencing_leader: get_fencing_leader(&**environment.log.get_store(), shard),
-            recorded_recovery_count: 0,
+            min_history_number: 0,
             election: Default::default(),
             leadership: Default::default(),
             deadline: Some(environment.now),
@@ -145,7 +135,6 @@ impl Replica {
         let record = ReplicaRecord { serial, membership, ..ReplicaRecord::default() };
         let log = EntryLog::new(environment, shard, record.base);
         let mut replica = Self::new(environment, shard, record, log);
-        replica.clear_fence(environment);
         replica.write_replica_record(environment);
         replica
     }
@@ -205,42 +194,6 @@ impl Replica {
         let is_log_incomplete = is_log_incomplete(&**environment.log.get_store(), shard);
         replica.start_recovery(environment, is_log_incomplete);
         Ok(replica)
-    }
-
-    /// Replaces the membership without consensus.
-    pub fn force_sole_voter(&mut self, environment: &mut Environment) -> Result<(), OverrideError> {
-        if let Some(leader) = self.get_leader().filter(|_| self.raft.commit_to_current_term()) {
-            return Err(OverrideError::WorkingLeader { leader: leader.node });
-        }
-        let last_index = self.get_last_position().index;
-        let is_initial_voter = self.get_reported_serial() == Serial::INITIAL;
-        if !self.has_state || (last_index == 0 && !is_initial_voter) {
-            return Err(OverrideError::MissingState);
-        }
-        if !self.is_log_durable() {
-            return Err(OverrideError::UnsyncedLog);
-        }
-        tracing::warn!(shard = %self.shard, "forcing this replica to be the only voter");
-        self.step_down(environment);
-        let mut record = self.create_replica_record();
-        record.term += self.get_recovery_count_step() * MAX_UNKNOWN_TERM_COUNT;
-        // No entry has this position, and it supersedes every membership in any log.
-        record.membership.position = Position { term: record.term, index: last_index.max(1) };
-        record.membership.reduce_to_sole_voter(self.address);
-        self.raft = create_raft(
-            environment,
-            &record,
-            self.raft.store().clone(),
-            self.raft.raft_log.applied,
-        );
-        self.membership = record.membership;
-        self.clear_fence(environment);
-        self.election = Default::default();
-        self.end_recovery(environment);
-        self.write_replica_record(environment);
-        self.report_membership(environment);
-        self.schedule_immediate_step();
-        Ok(())
     }
 
     /// Restarts Raft as a follower on the flushed `state`, which is not older than the log's base.

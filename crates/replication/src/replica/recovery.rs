@@ -34,8 +34,6 @@ pub(super) struct Recovery {
     /// True from the restart until the first query has finished.
     is_recovering: bool,
     is_log_incomplete: bool,
-    /// Whether a member has sent a Raft message since the restart, which no recovering one does.
-    has_active_peer: bool,
     /// Whether a voter that has finished its own recovery has invited this one during `query`.
     is_invited: bool,
     /// See [`crate::Replicator::set_possible_members`].
@@ -118,8 +116,8 @@ impl Recovery {
         self.is_recovering
     }
 
-    pub fn has_active_peer(&self) -> bool {
-        self.has_active_peer
+    pub fn is_log_incomplete(&self) -> bool {
+        self.is_log_incomplete
     }
 
     /// Whether the replica may vote for a log that ends at `last_position`, its own included.
@@ -161,6 +159,14 @@ impl Replica {
         self.recovery.is_recovering = true;
         self.recovery.is_log_incomplete = is_log_incomplete;
         self.start_recovery_query(environment);
+    }
+
+    /// Proceeds as after a restart, although the replica has forgotten nothing.
+    pub fn restart_recovery(&mut self, environment: &mut Environment) {
+        self.step_down(environment);
+        let is_log_incomplete = std::mem::take(&mut self.recovery).is_log_incomplete;
+        self.start_recovery(environment, is_log_incomplete);
+        self.set_possible_members(BTreeSet::new(), false);
     }
 
     /// An incomplete log asks for an invitation as a lost replica does, while its query is open.
@@ -259,8 +265,6 @@ impl Replica {
         sender: Address,
         body: &Body,
     ) {
-        self.recovery.has_active_peer |=
-            matches!(body, Body::Raft(_)) && self.membership.get_member(sender).is_some();
         if let Body::Raft(RaftMessage { body: RaftBody::Append { .. }, .. })
         | Body::SnapshotChunk(_) = body
         {
@@ -328,7 +332,7 @@ impl Replica {
         is_disk_copied: bool,
     ) -> Result<bool, OverrideError> {
         let recovery = &self.recovery;
-        if self.get_leader().is_some() || self.is_fenced() || recovery.get_wait_reason().is_none() {
+        if self.get_leader().is_some() || recovery.get_wait_reason().is_none() {
             return Ok(false);
         }
         if recovery.is_log_incomplete {
@@ -358,7 +362,7 @@ impl Replica {
             environment.now + environment.config.retransmit_interval * REPEAT_INTERVAL_FACTOR;
         if std::mem::take(&mut self.recovery.is_recovering) {
             tracing::debug!(shard = %self.shard, term = query.highest_term, "recovery finished");
-            self.raft.become_follower(query.highest_term, raft::INVALID_ID);
+            self.raft.become_follower(query.highest_term.max(self.raft.term), raft::INVALID_ID);
             self.raft.vote = self.address.to_raft_id();
             self.observe_role(environment);
             self.election.reset_backoff();

@@ -1,8 +1,8 @@
 //! Runs replicators on in-memory disks, joined by a simulated network.
 
-mod divergence;
 mod elections;
 mod harness;
+mod histories;
 mod membership;
 mod randomized;
 mod recovery;

@@ -195,7 +195,9 @@ fn force_sole_survivors(cluster: &mut Cluster, unreliable_nodes: &BTreeSet<NodeI
             let best = statuses.iter().max_by_key(|(_, status)| {
                 (status.last_term, status.last_index, status.applied_index)
             });
-            cluster.get_replicator(best.unwrap().0).force_sole_voter(now, shard).unwrap();
+            let term = statuses.iter().map(|(_, status)| status.term).max().unwrap();
+            let number = vatwork_replication::get_history_number(term) + 1;
+            cluster.get_replicator(best.unwrap().0).force_sole_voter(now, shard, number).unwrap();
         }
     }
 }

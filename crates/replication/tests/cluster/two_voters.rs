@@ -41,7 +41,7 @@ fn recreated_voter_refuses_overrides_until_it_has_caught_up() {
         let now = cluster.get_time();
         let replicator = cluster.get_replicator(NODE_2);
         assert_eq!(replicator.vouch_for_disk(now, SHARD, false), Err(OverrideError::IncompleteLog));
-        assert_eq!(replicator.force_sole_voter(now, SHARD), Err(OverrideError::MissingState));
+        assert_eq!(replicator.force_sole_voter(now, SHARD, 1), Err(OverrideError::MissingState));
         cluster.run_for_ms(20_000);
         assert_eq!(cluster.find_leader(), None);
     }

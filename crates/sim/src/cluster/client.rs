@@ -21,6 +21,8 @@ pub const OPERATOR: Principal =
 #[derive(Default)]
 pub struct Client {
     pub overload_refusal_count: u64,
+    /// Stands in for the token of [`OPERATOR`] once a forced recovery has revoked that.
+    pub operator_token: Option<TokenId>,
     last_request_id: u64,
     pending_requests: BTreeMap<u64, (MonotonicTime, Request)>,
     resend_times: BTreeMap<u64, MonotonicTime>,
@@ -118,7 +120,11 @@ impl Cluster {
         if let Some((_, request)) = self.client.pending_requests.get(&request_id)
             && let Some(process) = self.processes.get_mut(&request.reply_to.node)
         {
-            process.push_input(Input::Request(Box::new(request.clone())));
+            let mut request = request.clone();
+            if request.principal == OPERATOR {
+                request.principal.token = self.client.operator_token.unwrap_or(OPERATOR.token);
+            }
+            process.push_input(Input::Request(Box::new(request)));
         }
     }
 
@@ -151,7 +157,17 @@ impl Cluster {
         node: NodeId,
         request: ControlRequest,
     ) -> Result<Option<ControlResponse>, RequestError> {
-        match self.execute_request(node, OPERATOR, RequestBody::Control(request)) {
+        self.execute_control_as(OPERATOR, node, request)
+    }
+
+    #[track_caller]
+    pub fn execute_control_as(
+        &mut self,
+        principal: Principal,
+        node: NodeId,
+        request: ControlRequest,
+    ) -> Result<Option<ControlResponse>, RequestError> {
+        match self.execute_request(node, principal, RequestBody::Control(request)) {
             Response::Done => Ok(None),
             Response::Control(response) => Ok(Some(*response)),
             Response::Refused(error) => Err(error),

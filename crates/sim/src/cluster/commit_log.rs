@@ -3,12 +3,16 @@
 //! The first replica to apply an entry defines it, and any replica that later applies something
 //! else at that index fails the run. A lost commit is thus reported when it is overwritten, whether
 //! or not a client would have noticed.
+//!
+//! A forced recovery begins a history with a higher number. From its first commit on, no earlier
+//! history commits a write, wherever its replicas run, and no commit is lost without another recovery.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use vatwork_replication::read_history_number;
 use vatwork_storage::{AppliedState, MemoryState, SnapshotReader, StateStore};
 use vatwork_types::{
     ShardId,
@@ -25,6 +29,10 @@ struct GroupHistory {
     /// lower than the index, because membership entries have no write set.
     write_set_counts: FxHashMap<u64, usize>,
     may_lose_commits: bool,
+    number: u64,
+    /// The last index that an earlier history had committed when this one began.
+    abandoned_index: u64,
+    has_lost_commits: bool,
 }
 
 #[derive(Default)]
@@ -76,19 +84,28 @@ impl CommitLog {
         Some(&write_sets[..count])
     }
 
-    /// Stops following `shard`, whose commits an operator is about to discard.
+    /// Stops following `shard`, which is about to have two histories in two separate clusters.
     pub fn accept_data_loss(&mut self, shard: ShardId) {
         self.histories.entry(shard).or_default().may_lose_commits = true;
     }
 
-    /// Discards the commits of `shard` after `applied`, and returns whether there were any.
-    pub fn rewind_history(&mut self, shard: ShardId, applied: &AppliedState) -> bool {
+    /// Whether a forced recovery has started from a replica that had not applied every commit.
+    pub fn has_lost_commits(&self, shard: ShardId) -> bool {
+        self.histories.get(&shard).is_some_and(|history| history.has_lost_commits)
+    }
+
+    /// Discards the commits of `shard` after `index`, where the history `number` begins.
+    fn begin_history(&mut self, shard: ShardId, number: u64, index: u64) {
         let history = self.histories.entry(shard).or_default();
-        history.write_set_counts.retain(|&index, _| index <= applied.index);
-        let discarded = history.write_sets.split_off(history.write_set_counts[&applied.index]);
+        let last_index = history.write_set_counts.keys().copied().max().unwrap_or(0);
+        (history.number, history.abandoned_index) =
+            (number, history.abandoned_index.max(last_index));
+        history.write_set_counts.retain(|&other_index, _| other_index <= index);
+        let count = if index == 0 { 0 } else { history.write_set_counts[&index] };
+        history.has_lost_commits |= !history.write_sets.split_off(count).is_empty();
         self.state.clear_shard(shard);
-        self.state.apply_write_sets(shard, &history.write_sets, applied);
-        !discarded.is_empty()
+        let applied = AppliedState { index, metadata: Bytes::new() };
+        self.state.apply_write_sets(shard, &history.write_sets, &applied);
     }
 
     fn record_entries(
@@ -102,6 +119,21 @@ impl CommitLog {
         if history.may_lose_commits {
             return;
         }
+        let number = read_history_number(applied);
+        if number < history.number {
+            // A restarted replica applies its history's last commits again.
+            assert!(
+                write_sets.iter().all(Bytes::is_empty) || previous_index < history.abandoned_index,
+                "history={number} of shard={shard} commits index={} after history={} has begun",
+                applied.index,
+                history.number
+            );
+            return;
+        }
+        if number > history.number {
+            self.begin_history(shard, number, previous_index);
+        }
+        let history = self.histories.entry(shard).or_default();
         let start = if previous_index == 0 { 0 } else { history.write_set_counts[&previous_index] };
         let end = start + write_sets.len();
         let known = &history.write_sets[start..end.min(history.write_sets.len())];

@@ -5,6 +5,7 @@ mod client;
 mod commit_log;
 mod network;
 mod process;
+mod recovery;
 mod resources;
 mod slice_clock;
 mod status;
@@ -36,6 +37,7 @@ pub use self::{
     commit_log::CommitLog,
     network::{Network, PacketFaults},
     process::{Clock, Disk, Process},
+    recovery::KEY_HOLDER,
     slice_clock::read_slice_clock,
     status::CONDITION_TIMEOUT,
     timing::{Delay, Timing},
@@ -96,6 +98,10 @@ fn create_descriptor(node: NodeId) -> NodeDescriptor {
     }
 }
 
+fn create_operator_record() -> TokenRecord {
+    TokenRecord { label: "root".into(), secret_hash: [0; 32], grant: Grant::Operator }
+}
+
 impl Cluster {
     /// Starts the founders. No simulated time passes.
     pub fn new(config: ClusterConfig) -> Self {
@@ -143,14 +149,12 @@ impl Cluster {
 
     pub fn create_config(&mut self, node: NodeId) -> HostConfig {
         let ClusterConfig { node_count, shard_count, replica_count, .. } = self.config;
-        let token =
-            TokenRecord { label: "root".into(), secret_hash: [0; 32], grant: Grant::Operator };
         let founders = (1..=node_count).map(NodeId);
         let bootstrap = BootstrapConfig {
             nodes: founders.map(|founder| (founder, create_descriptor(founder))).collect(),
             shard_count,
             replica_count,
-            tokens: [(OPERATOR.token, token)].into(),
+            tokens: [(OPERATOR.token, create_operator_record())].into(),
         };
         let boot_id = self.random.random();
         let mut config = HostConfig::new(node, create_descriptor(node), boot_id, bootstrap);

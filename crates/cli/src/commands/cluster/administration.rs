@@ -1,23 +1,20 @@
-//! `vatwork cluster drain`, `undrain`, `remove`, `add-shard`, `set-replicas`, `vouch` and `force-recover`
+//! `vatwork cluster drain`, `undrain`, `remove`, `add-shard`, `set-replicas` and `vouch`
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use serde_json::json;
 use vatwork_client::{Operator, SHARD_PROPAGATION_TIMEOUT, generate_key};
 use vatwork_launcher::ClusterDirectory;
 use vatwork_types::{
-    NodeId, ShardId,
+    NodeId,
     control::{ControlRequest, ControlResponse},
-    status::{NodeStatus, ReplicaSummary},
+    status::NodeStatus,
 };
 
 use super::{
     certificates::REVOCATION_STEPS,
-    status::{NODE_STATUS_TIMEOUT, describe_missing_replicas, fetch_node_status},
+    status::{describe_missing_replicas, fetch_node_status},
 };
 use crate::{
     connection::ConnectionOptions,
@@ -77,17 +74,6 @@ pub struct VouchArguments {
     #[command(flatten)]
     target: NodeArguments,
     /// Confirm that saved messages can be lost if the node's disk was wiped or rolled back
-    #[arg(long, required = true)]
-    accept_data_loss: bool,
-}
-
-#[derive(clap::Args)]
-pub struct ForceRecoverArguments {
-    /// The shard whose other replicas are permanently lost
-    shard: u32,
-    #[command(flatten)]
-    survivor: NodeArguments,
-    /// Confirm that saved messages which the node's replica lacks will be lost
     #[arg(long, required = true)]
     accept_data_loss: bool,
 }
@@ -182,21 +168,32 @@ pub fn run_undrain(target: NodeArguments) -> Result<()> {
 /// Also revokes the node's certificate, if the client's configuration is in the cluster's directory.
 pub fn run_remove(target: NodeArguments) -> Result<()> {
     let node = NodeId(target.node);
-    let config_path = std::path::absolute(target.connection.config.clone().unwrap_or_default())?;
-    let directory = ClusterDirectory::new(config_path.parent().unwrap_or(&config_path));
-    let is_own_directory =
-        directory.get_client_config_path() == config_path && directory.is_initialized();
+    let directory = find_cluster_directory(&target.connection);
     // Only the directory can tell a node that has never started from a mistyped ID.
-    let is_issued = is_own_directory
-        && directory.get_next_node_id().is_ok_and(|next_node| (1..next_node.0).contains(&node.0));
+    let next_node = directory.as_ref().and_then(|directory| directory.get_next_node_id().ok());
+    let is_issued = next_node.is_some_and(|next_node| (1..next_node.0).contains(&node.0));
     let request = match is_issued {
         true => ControlRequest::RemoveUnjoinedNode { node },
         false => ControlRequest::RemoveNode { node },
     };
     target.run_request(request, "removed")?;
-    let revocation = match is_own_directory {
-        true => directory.revoke_node(node),
-        false => Err(anyhow!("--config is not the client.toml of the cluster's directory")),
+    revoke_certificate(directory.as_ref(), node);
+    Ok(())
+}
+
+/// The directory of `cluster init` or `cluster up`, if the client's configuration is the one in it.
+pub(super) fn find_cluster_directory(connection: &ConnectionOptions) -> Option<ClusterDirectory> {
+    let config_path = std::path::absolute(connection.config.as_ref()?).ok()?;
+    let directory = ClusterDirectory::new(config_path.parent()?);
+    (directory.get_client_config_path() == config_path && directory.is_initialized())
+        .then_some(directory)
+}
+
+/// Prints what the operator has yet to do, so that clients stop trusting the removed `node`.
+fn revoke_certificate(directory: Option<&ClusterDirectory>, node: NodeId) {
+    let revocation = match directory {
+        Some(directory) => directory.revoke_node(node),
+        None => Err(anyhow!("--config is not the client.toml of the cluster's directory")),
     };
     match revocation {
         Ok(()) => eprintln!("{REVOCATION_STEPS}"),
@@ -205,11 +202,10 @@ pub fn run_remove(target: NodeArguments) -> Result<()> {
              certificates revoke DIRECTORY {node}`."
         ),
     }
-    Ok(())
 }
 
 /// Also returns the uptime of `node` by which a command that starts now times out. That is `None`
-/// for releases 0.1 and 0.2, which accept neither an expiry nor a log position.
+/// for releases 0.1 and 0.2, which accept no expiry.
 async fn fetch_status_and_expiry(
     connection: &ConnectionOptions,
     operator: &Operator,
@@ -246,50 +242,6 @@ pub fn run_vouch(arguments: VouchArguments) -> Result<()> {
     })
 }
 
-/// The node whose replica has rows and the shard's newest log, if that is newer than `survivor`'s.
-/// A fenced replica counts, because it can be of the same history as a `survivor` that is not fenced.
-fn find_newer_replica(
-    statuses: &BTreeMap<NodeId, NodeStatus>,
-    survivor: &ReplicaSummary,
-) -> Option<NodeId> {
-    let replicas = statuses.iter().flat_map(|(&node, status)| {
-        (status.replicas.iter())
-            .filter(|replica| replica.shard == survivor.shard && replica.has_state)
-            .map(move |replica| ((replica.last_term, replica.last_index), node))
-    });
-    let (position, node) = replicas.max()?;
-    (position > (survivor.last_term, survivor.last_index)).then_some(node)
-}
-
-pub fn run_force_recover(arguments: ForceRecoverArguments) -> Result<()> {
-    let NodeArguments { node, output, connection } = arguments.survivor;
-    let (node, shard) = (NodeId(node), ShardId(arguments.shard));
-    connection.run_command(async |operator| {
-        let (NodeStatus { boot_id, replicas, .. }, expiry_uptime_ms) = fetch_status_and_expiry(&connection, operator, node).await?;
-        let replica = replicas.iter().find(|replica| replica.shard == shard);
-        let statuses = operator.survey_cluster(None, NODE_STATUS_TIMEOUT).await?.statuses;
-        let all_replicas = statuses.values().flat_map(|status| &status.replicas).chain(replica);
-        if let Some(leader) =
-            all_replicas.filter(|replica| replica.shard == shard).find_map(|replica| replica.leader)
-        {
-            bail!("shard={shard} is unchanged: it has a leader on node={leader}");
-        }
-        if let Some(newer_node) = replica.and_then(|replica| find_newer_replica(&statuses, replica)) {
-            let is_fenced = statuses[&newer_node].replicas.iter().any(|replica| replica.shard == shard && replica.is_fenced());
-            let alternative = if is_fenced { ". Its replica is fenced: to keep another history instead, stop that node first" } else { "" };
-            bail!("shard={shard} is unchanged: node={newer_node} has a newer log, so recover from that node{alternative}");
-        }
-        let log_position = expiry_uptime_ms.and(replica).map(|replica| (replica.last_term, replica.last_index));
-        let request = ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position, expiry_uptime_ms };
-        operator.send_control_to_node(node, request).await?;
-        let summary = format!(
-            "Node {node} is now the only voter of shard {shard}. The shard serves once every other \
-             shard has confirmed its state; see `vatwork cluster status`"
-        );
-        output.print_summary(&json!({"node": node, "shard": shard}), summary)
-    })
-}
-
 pub fn run_add_shard(arguments: AddShardArguments) -> Result<()> {
     arguments.connection.run_command(async |operator| {
         let mut shards = Vec::new();
@@ -302,23 +254,4 @@ pub fn run_add_shard(arguments: AddShardArguments) -> Result<()> {
         let summary = format!("Added shards: {}", format_list(&shards));
         arguments.output.print_summary(&json!({"shards": shards}), summary)
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn fenced_replica_is_newer_than_any_survivor_with_a_shorter_log() {
-        let create_replica = |last_index, is_fenced: bool| ReplicaSummary {
-            last_index,
-            has_state: true,
-            waiting_for: is_fenced.then(|| "This replica is fenced".to_owned()),
-            ..Default::default()
-        };
-        let status = NodeStatus { replicas: vec![create_replica(9, true)], ..Default::default() };
-        let statuses = BTreeMap::from([(NodeId(1), status)]);
-        assert_eq!(find_newer_replica(&statuses, &create_replica(5, false)), Some(NodeId(1)));
-        assert_eq!(find_newer_replica(&statuses, &create_replica(5, true)), Some(NodeId(1)));
-    }
 }

@@ -4,6 +4,7 @@ mod administration;
 mod certificates;
 mod down;
 mod init;
+mod recover;
 mod status;
 mod up;
 mod version;
@@ -35,8 +36,8 @@ pub enum Command {
     SetReplicas(administration::SetReplicasArguments),
     /// Assert that a waiting node has its latest disk. A false assertion can lose saved data
     Vouch(administration::VouchArguments),
-    /// Restart a shard that has lost its majority from one node's replica. This can lose saved data
-    ForceRecover(administration::ForceRecoverArguments),
+    /// Remove lost nodes, and restart each shard that has lost its majority. This can lose saved data
+    Recover(recover::Arguments),
     /// Give up the components of shards that cannot be recovered, and keep those of all others
     ReplaceShards(super::backup::ReplaceShardsArguments),
 }
@@ -55,7 +56,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::AddShard(arguments) => administration::run_add_shard(arguments),
         Command::SetReplicas(arguments) => administration::run_set_replicas(arguments),
         Command::Vouch(arguments) => administration::run_vouch(arguments),
-        Command::ForceRecover(arguments) => administration::run_force_recover(arguments),
+        Command::Recover(arguments) => recover::run(arguments),
         Command::ReplaceShards(arguments) => super::backup::run_replace_shards(arguments),
     }
 }

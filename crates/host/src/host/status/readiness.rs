@@ -10,7 +10,11 @@ use vatwork_types::{
     status::{ReplicaRole, ReplicaSummary},
 };
 
-use crate::{Host, host::founding::PERMIT_WAIT_MESSAGE, worker::WorkerSummary};
+use crate::{
+    Host,
+    host::founding::PERMIT_WAIT_MESSAGE,
+    worker::{NO_LEASE_MESSAGE, WorkerSummary},
+};
 
 impl Host {
     /// Whether the node is in the map, and every replica placed on it is a voter that has caught up
@@ -28,6 +32,7 @@ impl Host {
             (self.shutdown.is_some(), "the node is shutting down"),
             (self.is_waiting_for_permit(), PERMIT_WAIT_MESSAGE),
             (!is_member, "the node is not a member of the cluster"),
+            (is_member && !self.lease.is_held(), &format!("the node {NO_LEASE_MESSAGE}")),
             (is_starting && summary.is_compiling, "the node is compiling modules"),
             (is_starting && summary.is_catching_up, "the node is applying its backlog"),
             (self.workers.has_stalled_thread(), "a worker thread is blocked"),

@@ -54,4 +54,6 @@ const CONVERSIONS: &[Conversion] = &[
     Conversion::from_rows(FormatVersion::V4, ordering::DROPPED_TABLES[4], ordering::delete_row),
     // The retry chains of timers.
     Conversion::from_rows(FormatVersion::V4, 170, ordering::delete_row),
+    // Table 134 listed the shards that a forced one had compared its channels with.
+    Conversion::from_rows(FormatVersion::V4, 134, ordering::delete_row),
 ];
