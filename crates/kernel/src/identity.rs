@@ -266,6 +266,11 @@ impl Identity {
         }
     }
 
+    /// The component that receives the messages to this identity, if it is an object or an `Admin`.
+    pub fn get_receiver(&self) -> Option<ComponentId> {
+        self.get_component().filter(|_| matches!(self, Self::Object(_) | Self::Admin(_)))
+    }
+
     /// The shard that has the authoritative row of this object or promise.
     pub fn get_shard(&self) -> Option<ShardId> {
         self.as_promise().map(|promise| promise.shard).or(self.get_component().map(get_location))

@@ -7,6 +7,7 @@ mod graph;
 pub(crate) mod locations;
 mod reachability;
 mod recount;
+mod reference_trees;
 mod scratch;
 #[cfg(test)]
 mod tests;
@@ -101,6 +102,7 @@ pub fn audit_with_scratch(
             }));
         },
     );
+    reference_trees::check_reference_trees(&readers, &mut mismatches);
     let (mut adjacency, mut cycles) = (AdjacencyTable::new(table), Findings::new(max_listed_count));
     counts::check_counts(graph, &mut adjacency, &mut mismatches);
     adjacency.find_unreachable_originals(&mut cycles);

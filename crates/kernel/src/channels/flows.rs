@@ -124,12 +124,10 @@ fn get_item_bytes(item: &Item) -> u64 {
 
 impl Kernel {
     pub(super) fn load_flows(&mut self) {
-        self.load_backlog_wait_end();
         for key @ FlowKey(sender, peer, destination) in self.store.load_table() {
             let items = self.store.get(key).expect("flow was just loaded").items.clone();
             let (flow, item_count) = (Flow { sender, peer, destination }, items.end - items.start);
             self.add_to_backlog(flow, item_count);
-            self.channels.reports.inherit_flow(flow);
             if flow.is_foreground() {
                 self.admission.flow_loads.add_items(flow, item_count, self.now.monotonic);
             }
@@ -215,13 +213,12 @@ impl Kernel {
         kind: WindowKind,
         share: Option<Share>,
     ) -> u64 {
+        self.introduce_references(flow.peer, item);
+        self.report_sent_resolvers(flow.peer, item);
         let body_bytes: u64 = item.iter_bodies().map(|body| u64::from(body.byte_count)).sum();
         let byte_count = get_item_bytes(item).saturating_sub(body_bytes);
         let capacity = (kind, kind.get_capacity_bytes(self.config.flow_credit_bytes));
         self.channels.get_link_mut(flow.peer).reserve_bytes(capacity, share, byte_count);
-        if flow.destination == Destination::Subscribers {
-            self.channels.get_link_mut(flow.peer).record_forwarded_item();
-        }
         self.append_item(flow.peer, item, flow.precedes_proof().then_some(flow.sender));
         if let Some(message) = item.get_message() {
             self.await_remote_charge(flow.peer, message);
@@ -242,7 +239,6 @@ impl Kernel {
         }
         if flow.is_foreground_item(&item) {
             self.record_queued_item(flow, item.get_message());
-            self.channels.reports.record_growth(flow);
         }
         self.store.insert(flow.to_item_key(index), item);
         self.add_to_backlog(flow, 1);
@@ -299,7 +295,6 @@ impl Kernel {
             {
                 moved_bytes += self.move_queued_item(flow);
             }
-            self.channels.reports.record_turn(peer, self.get_service_time_us());
             self.schedule_flow_turn(peer);
             if self.count_queued_items() <= remaining_count || !self.has_step_budget() {
                 break;
@@ -339,7 +334,6 @@ impl Kernel {
             self.resume_waiting_sweep(flow.sender);
         }
         self.channels.backlogs.remove_item(flow);
-        self.report_flow_progress(flow, remaining_count == 0);
         let (is_foreground, now) = (flow.is_foreground_item(head), self.now.monotonic);
         self.admission.flow_loads.remove_item(flow, is_foreground, remaining_count, now);
         if let Some(message) = head.get_message() {

@@ -5,20 +5,25 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Outcome, Value};
+use vatwork_types::{ComponentId, ShardId};
 
 use super::{
-    backlog_reports::BacklogReport,
     credit::{QueueSize, Sink},
-    polls::{PollAnswer, PollQuery},
+    flows::Destination,
 };
 use crate::{
     flow_control::downstream::{Level, LevelKey},
     identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
     lifecycle::rejections::RejectionPage,
-    ordering::{locations::LocationReport, probes::WatchProbe},
+    ordering::{
+        locations::LocationReport,
+        probes::WatchProbe,
+        reference_tree::{TreeChange, registration::RoundSignal},
+        senders::SenderFlushId,
+    },
     promises::{cycles::Probe, origins::Origin, value_cycles::CycleSearch},
     references::bodies::{BodyId, BodySlot, iter_outcome_values, transfer::Chunk},
-    storage::encode,
+    storage::{encode, rows::QueueBounds},
     trees::{Ancestry, termination::TreeSignal},
 };
 
@@ -53,7 +58,7 @@ pub enum Item {
     ChargeFence(HolderId),
     /// The [decider](crate::promises::origins) of the segment's later `Settle` items.
     Decider(HolderId),
-    /// Later items that wait in a flow queue of the sender.
+    /// Only format version 3 sent this.
     Backlog(BacklogReport),
     /// Only format version 3 sent this.
     Confirmation(PromiseId, Confirmation),
@@ -75,6 +80,21 @@ pub enum Item {
     KeyedMessage(Box<Message>, Box<crate::keys::KeyClaim>),
     /// The `KeyedMessage` with this reply was not queued.
     KeyRefusal(PromiseId, crate::keys::KeyRefusal),
+    /// A change of a component's reference tree.
+    Tree(ComponentId, TreeChange),
+    /// The sender's progress in building all reference trees anew.
+    Round(RoundSignal),
+    /// Requests a `SenderAnswer` for a component of the sender.
+    SenderQuery(ComponentId, SenderFlushId),
+    /// Follows the sender's messages to a component of the receiver, and names its children in that tree.
+    SenderAnswer(HolderId, SenderFlushId, Vec<ShardId>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BacklogReport {
+    sender: HolderId,
+    destination: Destination,
+    items: QueueBounds,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -95,6 +115,9 @@ impl Item {
 
     /// Whether the item waits for a frame to share.
     pub fn is_lazy(&self) -> bool {
+        if let Self::Tree(_, change) = self {
+            return change.is_lazy();
+        }
         matches!(
             self,
             Self::Decrement(_)
@@ -191,16 +214,11 @@ pub struct Signals {
     /// See [`crate::flow_control::downstream`].
     pub levels: BTreeMap<LevelKey, Level>,
     pub trees: Vec<TreeSignal>,
-    /// Copies of [`Item::Backlog`], each with the sequence number of its segment.
-    pub early_reports: Vec<(u64, BacklogReport)>,
-    pub poll_query: Option<PollQuery>,
-    pub poll_answer: Option<PollAnswer>,
 }
 
 impl Frame<Bytes> {
     pub fn expects_reply(&self) -> bool {
         !self.segments.is_empty()
-            || self.signals.poll_query.is_some()
             || self
                 .signals
                 .trees

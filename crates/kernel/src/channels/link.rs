@@ -1,6 +1,6 @@
 //! The volatile state of the channel with one peer: what is in transit, and what is due to it.
 
-use std::{cmp::Ordering, collections::VecDeque, ops::Range, time::Duration};
+use std::{cmp::Ordering, collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
 use vatwork_types::MonotonicTime;
@@ -80,14 +80,6 @@ pub struct Link {
     progress_count: u64,
     /// A prompt acknowledgement was requested for the segments before this one.
     prompt_ack_end: u64,
-    /// The first `retransmit_time` of the oldest unacknowledged segment.
-    first_retransmit_time: Option<MonotonicTime>,
-    /// One past the last segment with an outcome, a subscription or the notice of an unconfirmed promise.
-    promise_item_end: u64,
-    /// The same, for the items that one of another shard can have caused, and the subscriptions of followers.
-    forwarded_item_end: u64,
-    /// No promise item was acknowledged after this time.
-    promise_ack_time: Option<MonotonicTime>,
 
     /// Received since the last acknowledgement.
     unacknowledged_bytes: usize,
@@ -111,7 +103,6 @@ impl Link {
             }
             (link.prompt_ack_end, link.has_foreground_work) = (link.outbox.end, true);
         }
-        (link.promise_item_end, link.forwarded_item_end) = (link.outbox.end, link.outbox.end);
         link
     }
 
@@ -159,7 +150,6 @@ impl Link {
 
     /// Returns the size of the item's encoding. A termination proof of `sender` waits for the item.
     pub fn append_item(&mut self, item: &Item, sender: Option<HolderId>) -> usize {
-        self.record_promise_item(item, sender);
         let OpenSegment { payload, summary, deferrable_item_count, chunk_bytes, decider, .. } =
             &mut self.open_segment;
         let previous_length = payload.len();
@@ -178,54 +168,6 @@ impl Link {
         self.has_foreground_work |=
             !(item.is_lazy() || is_deferrable(item) || matches!(item, Item::Charge(..)));
         payload.len() - previous_length
-    }
-
-    fn record_promise_item(&mut self, item: &Item, decider: Option<HolderId>) {
-        let is_forwarded = match item {
-            Item::Subscribe(_) => false,
-            // The local ID of another shard's decider has the kernel's epoch.
-            Item::Settle(..) => decider.is_none_or(|id| id.epoch == HolderId::KERNEL.epoch),
-            Item::Origin(..) => true,
-            _ => return,
-        };
-        self.promise_item_end = self.outbox.end + 1;
-        if is_forwarded {
-            self.record_forwarded_item();
-        }
-    }
-
-    /// An item of another shard can have caused the next one.
-    pub fn record_forwarded_item(&mut self) {
-        self.forwarded_item_end = self.outbox.end + 1;
-    }
-
-    /// Counts the promise items so far as forwarded ones.
-    pub fn promote_promise_items(&mut self) {
-        self.forwarded_item_end = self.forwarded_item_end.max(self.promise_item_end);
-    }
-
-    /// The peer may have acknowledged segments from `first_sequence` on at `now`.
-    pub fn record_ack_time(&mut self, first_sequence: u64, now: MonotonicTime) {
-        if first_sequence < self.promise_item_end {
-            self.promise_ack_time = Some(now);
-        }
-    }
-
-    /// Returns `None` only if the peer had acknowledged those items `max_age` before `now`.
-    pub fn find_promise_item_end(
-        &self,
-        is_forwarded: bool,
-        now: MonotonicTime,
-        max_age: Duration,
-    ) -> Option<u64> {
-        let end = if is_forwarded { self.forwarded_item_end } else { self.promise_item_end };
-        let is_recent = self.promise_ack_time.is_some_and(|time| now < time + max_age);
-        (self.outbox.start < end || is_recent).then_some(end)
-    }
-
-    /// Whether the oldest segment has been sent again and again for `timeout`.
-    pub fn is_stalled(&self, now: MonotonicTime, timeout: Duration) -> bool {
-        self.first_retransmit_time.is_some_and(|time| time + timeout <= now)
     }
 
     pub fn is_open_segment_full(&self) -> bool {
@@ -264,7 +206,6 @@ impl Link {
         if !payloads.is_empty() {
             self.awaits_acknowledgement = true;
             self.retransmit_time.get_or_insert(retransmit_time);
-            self.first_retransmit_time.get_or_insert(retransmit_time);
             self.signals.needs_prompt_ack |= first_sequence < self.prompt_ack_end
                 || self.in_transit_bytes >= MAX_TRANSIT_BYTES / 2;
         }
@@ -293,7 +234,6 @@ impl Link {
         self.awaits_acknowledgement = !self.outbox.is_empty();
         self.record_progress();
         self.retransmit_time = (!self.in_transit.is_empty()).then_some(retransmit_time);
-        self.first_retransmit_time = self.retransmit_time;
         sequences
     }
 
@@ -367,7 +307,6 @@ impl Link {
     /// For a frame, which acknowledges what was received.
     pub fn take_signals(&mut self) -> Signals {
         self.unacknowledged_bytes = 0;
-        self.has_foreground_work |= self.signals.poll_query.is_some();
         std::mem::take(&mut self.signals)
     }
 }

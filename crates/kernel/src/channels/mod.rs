@@ -5,14 +5,12 @@
 //! cumulative, and lost frames are repaired by go-back-N retransmission. [`flows`] decides the order
 //! in which items enter a channel, and [`credit`] slows the components that send too many.
 
-mod backlog_reports;
 mod backlogs;
 mod credit;
 pub mod deferral;
 pub mod flows;
 pub mod frame;
 mod link;
-mod polls;
 mod receiver;
 pub mod trailers;
 mod validation;
@@ -23,7 +21,6 @@ use std::{
     time::Duration,
 };
 
-use backlog_reports::BacklogReports;
 use backlogs::Backlogs;
 use bytes::Bytes;
 use credit::Credits;
@@ -62,8 +59,6 @@ pub struct Channels {
     outbox_item_count: u64,
     credits: Credits,
     backlogs: Backlogs,
-    pub reports: BacklogReports,
-    polls: polls::Polls,
     /// Peers that have a backlog, and room for it.
     ready_peers: VecDeque<ShardId>,
     producer: HolderId,
@@ -83,8 +78,6 @@ impl Channels {
             outbox_item_count: 0,
             credits: Credits::default(),
             backlogs: Backlogs::default(),
-            reports: BacklogReports::default(),
-            polls: Default::default(),
             ready_peers: VecDeque::new(),
             producer: HolderId::KERNEL,
             transfer_timeouts: TransferTimeouts::default(),
@@ -200,8 +193,7 @@ impl Kernel {
             let Channel { outbox, outbox_item_count, .. } = self.get_channel_mut(peer).clone();
             self.channels.outbox_item_count += outbox_item_count;
             self.channels.urgent_peers.extend((outbox_item_count > 0).then_some(peer));
-            let mut link = Link::from_outbox(outbox, outbox_item_count * ITEM_BYTES);
-            link.record_ack_time(0, self.now.monotonic);
+            let link = Link::from_outbox(outbox, outbox_item_count * ITEM_BYTES);
             self.channels.links.insert(peer, link);
         }
         self.load_flows();
@@ -210,6 +202,15 @@ impl Kernel {
     pub(crate) fn run_channel_tick(&mut self) {
         self.expire_body_transfers();
         self.channels.run_tick(self.now.monotonic);
+    }
+
+    /// The peers that have sent or acknowledged a segment, and so are known to exist.
+    pub(crate) fn list_known_peers(&mut self) -> Vec<ShardId> {
+        let peers = self.channels.links.keys().copied().filter(|peer| {
+            let channel = self.store.get(ChannelKey(*peer));
+            channel.is_some_and(|row| row.next_inbound_sequence > 0 || row.outbox.start > 0)
+        });
+        peers.collect()
     }
 
     fn get_channel_mut(&mut self, peer: ShardId) -> &mut Channel {
@@ -255,7 +256,6 @@ impl Kernel {
 
     /// Adds one frame for each urgent peer to the batch that is being sealed.
     pub(crate) fn emit_frames(&mut self) {
-        self.report_changed_flows();
         self.store_open_segments();
         for peer in std::mem::take(&mut self.channels.urgent_peers) {
             self.channels.lazy_peers.remove(&peer);
@@ -288,7 +288,7 @@ impl Kernel {
             next_inbound_sequence,
             sender_epoch: self.names.get_epoch() as u32,
             receiver_epoch: peer_epoch,
-            signals: Signals { poll_answer: self.take_poll_answer(peer), ..signals },
+            signals,
             first_sequence,
             segments,
         }
@@ -301,7 +301,6 @@ impl Kernel {
         if sequences.is_empty() {
             return;
         }
-        link.record_ack_time(sequences.start, self.now.monotonic);
         self.channels.urgent_peers.extend(link.can_transmit().then_some(peer));
         let mut item_count = 0;
         for sequence in sequences {

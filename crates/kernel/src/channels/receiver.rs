@@ -53,13 +53,6 @@ impl Kernel {
         for (sequence, payload) in (frame.first_sequence..u64::MAX).zip(frame.segments) {
             self.receive_segment(peer, frame.sender_epoch, sequence, payload);
         }
-        for (sequence, report) in frame.signals.early_reports {
-            self.receive_early_report(peer, sequence, report);
-        }
-        if let Some(id) = frame.signals.poll_query {
-            self.receive_poll_query(peer, id);
-        }
-        self.advance_poll(peer, frame.signals.poll_answer);
         if frame.signals.needs_prompt_ack {
             self.acknowledge_promptly(peer);
         }
@@ -130,6 +123,7 @@ impl Kernel {
             return self.refuse_item(peer, item, cause);
         }
         self.adopt_slots(peer, &item);
+        self.report_received_resolvers(peer, &item);
         match item {
             Item::Message(mut message) => {
                 self.retain_identity(&message.target);
@@ -148,9 +142,11 @@ impl Kernel {
             }
             Item::Chunk(chunk) => self.receive_chunk(peer, chunk),
             Item::ReleaseBody(body) => self.receive_body_release(peer, body),
-            Item::Backlog(report) => self.receive_backlog_report(peer, report),
             Item::Decider(holder) => *decider = holder,
-            Item::HopCount(_) | Item::Confirmation(..) | Item::TrailerMarker(_) => {}
+            Item::Backlog(_)
+            | Item::HopCount(_)
+            | Item::Confirmation(..)
+            | Item::TrailerMarker(_) => {}
             Item::Settle(promise, outcome) => {
                 let decider = Sender { shard: peer, holder: *decider };
                 self.run_for_decider(decider, |kernel| kernel.settle_promise(promise, outcome));
@@ -168,6 +164,12 @@ impl Kernel {
             Item::ProbesLost => self.repeat_probes(),
             Item::Probe(promise, probe) => self.deliver_probe(promise, probe),
             Item::CycleSearch(search) => self.queue_garbage(Garbage::CycleSearch(search)),
+            Item::Tree(component, change) => self.receive_tree_change(peer, component, change),
+            Item::SenderQuery(component, id) => self.receive_sender_query(component, id),
+            Item::SenderAnswer(component, id, children) => {
+                self.receive_sender_answer(peer, component, id, children)
+            }
+            Item::Round(signal) => self.receive_round_signal(peer, signal),
             Item::ChargeFence(session) => self.send_item(peer, Item::Charge(session, -1)),
             Item::Charge(component, delta_bytes) => {
                 self.adjust_queued_bytes(component, delta_bytes)

@@ -93,7 +93,15 @@ impl Kernel {
             Item::ChargeFence(holder) => {
                 require_condition(holder.is_session, || format!("{holder:?} is not a session"))
             }
+            Item::Tree(component, change) => self.validate_tree_change(peer, *component, *change),
+            Item::SenderQuery(component, _) => {
+                require_condition(self.get_location(*component) == peer, || {
+                    format!("shard={peer} is not the host of component={component}")
+                })
+            }
             Item::CycleSearch(_)
+            | Item::SenderAnswer(..)
+            | Item::Round(_)
             | Item::Chunk(_)
             | Item::ReleaseBody(_)
             | Item::Decider(_)

@@ -82,6 +82,7 @@ impl Kernel {
     }
 
     pub(crate) fn push_event(&mut self, component: HolderId, lane: Lane, event: Event) {
+        self.report_queued_resolvers(&event);
         let Some(event) = self.offer_bypass(component, lane, event) else { return };
         let message = if let Event::Message(message) = &event { Some(message) } else { None };
         let is_retry = message.is_some_and(|message| message.retry.length > 0);

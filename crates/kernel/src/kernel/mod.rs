@@ -39,7 +39,7 @@ use crate::{
         CacheAccount, Store,
         schema::{
             ChargeKey, ConfirmedEpochKey, EpochFenceKey, FailedWatcherKey, HeaderKey,
-            OrderingSwitchKey, SCHEMA_VERSION,
+            OrderingSwitchKey, RegistrationKey, SCHEMA_VERSION,
         },
     },
     time::{alarms::Alarms, service_clock::ServiceClock},
@@ -173,11 +173,14 @@ impl Kernel {
         self.store.load_table::<crate::storage::schema::UnsentClaimKey>();
         self.store.load_table::<ChargeKey>();
         self.store.load_table::<OrderingSwitchKey>();
+        self.store.load_table::<RegistrationKey>();
         self.store.load_table::<FailedWatcherKey>();
         self.load_lanes();
         self.load_channels();
         self.load_delayed_results();
         self.load_settlements();
+        self.load_sender_queries();
+        self.resume_switch_scan();
         self.update_alarm_task();
         self.load_sweeps();
         self.wake_garbage_task();

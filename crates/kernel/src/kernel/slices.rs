@@ -127,6 +127,7 @@ impl LeaderStateMachine for Kernel {
         self.schedule_remaining_frames();
         debug_assert!(!self.garbage.has_new_items(), "a failover would lose unstored garbage");
         let write_set = self.store.seal_batch(number);
+        self.review_released_references();
         if !write_set.is_empty() {
             let unapplied_bytes = self.store.get_unapplied_bytes() as u64;
             self.scheduler.get_bulk_window_mut().record_batch(
@@ -149,6 +150,7 @@ impl LeaderStateMachine for Kernel {
             self.store.delete(ConfirmedEpochKey(()));
             self.statistics = ShardStatistics::default();
             self.resume_letter_report();
+            self.resume_reference_trees();
         }
         self.report_refusals(batch_number);
         self.release_stored_modules(batch_number);

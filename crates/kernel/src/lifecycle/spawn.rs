@@ -109,6 +109,7 @@ impl Kernel {
         }
         let row = Component::new(Status::Spawning, arguments.module, arguments.labels);
         self.store.insert(ComponentKey(component), row);
+        self.create_reference_tree(self.get_component_id(component));
         if let Some(ancestry) = ancestry {
             self.add_tree_member(component, ancestry);
         }

@@ -38,6 +38,7 @@ impl Kernel {
         self.activity.record_termination(component);
         self.lifecycle.failed_migrations.remove(&component);
         self.mark_trapped_watcher(component);
+        self.dissolve_reference_tree(self.get_component_id(component));
         self.sweep_holder(component);
         self.discard_flushes(component);
     }

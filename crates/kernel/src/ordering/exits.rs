@@ -110,7 +110,6 @@ impl Kernel {
 }
 
 /// What the scan after the switch from format version 3 calls.
-#[expect(dead_code, reason = "the scan is not there yet")]
 impl Kernel {
     /// For the row of `pipelined_messages` at `index` of `promise`.
     pub(super) fn index_stored_message(

@@ -12,6 +12,10 @@
 //! | [`flushes`] | Probes each promise that a component awaits. |
 //! | [`exits`] | What a terminated component flushes, and whether its proof is private. |
 //! | [`proofs`], [`held_results`] | The order of an inbox whose events contain proofs. |
+//! | [`reference_tree`] | Which shards can send to each component. |
+//! | [`senders`] | Flushes the messages of those shards. |
+//! | `timer_flushes` | Runs both flushes for a component's due timers. |
+//! | `switch_scan` | Reports what format version 3 has stored. |
 
 pub mod exits;
 pub mod flushes;
@@ -19,6 +23,10 @@ pub mod held_results;
 pub mod locations;
 pub mod probes;
 pub mod proofs;
+pub mod reference_tree;
+pub mod senders;
+mod switch_scan;
+mod timer_flushes;
 mod watches;
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +40,10 @@ pub struct Ordering {
     watches: watches::Watches,
     proofs: proofs::ProofOrder,
     held_results: held_results::HeldResults,
+    reference_trees: reference_tree::ReferenceTrees,
+    sender_flushes: senders::SenderFlushes,
+    switch_scan: Option<switch_scan::SwitchScan>,
+    timer_flushes: timer_flushes::TimerFlushes,
 }
 
 /// Present in a shard that has run format version 3, which recorded neither locations nor dependencies.

@@ -212,9 +212,6 @@ impl Kernel {
             row.reference_count += 1;
             self.send_item(promise.shard, Item::Subscribe(promise));
         }
-        if is_proxy && may_settle_promises && !promise.is_monitor {
-            self.record_relayed_subscription(promise.shard);
-        }
     }
 
     pub(crate) fn handle_subscribe(&mut self, source: ShardId, promise: PromiseId) {

@@ -16,9 +16,6 @@ use crate::{
     },
 };
 
-/// A shorter timer does not poll the other shards, which could take longer than its delay.
-const MIN_POLLED_DELAY: Duration = Duration::from_millis(10);
-
 /// What a new watcher waits for.
 pub enum Trigger {
     /// Not empty.
@@ -82,8 +79,8 @@ impl Kernel {
         let (promises, alarm_time_us) = match trigger {
             Trigger::Promises(promises) => (promises, None),
             Trigger::Delay { delay, is_ordered } => {
-                let alarm = match !is_ordered || delay < MIN_POLLED_DELAY {
-                    true => Alarm::NotifyWatcherWithoutPoll,
+                let alarm = match !is_ordered || delay.is_zero() {
+                    true => Alarm::NotifyWatcherWithoutFlush,
                     false => Alarm::NotifyWatcher,
                 };
                 (Vec::new(), Some(self.set_timer(component, name, delay, alarm)))
@@ -211,7 +208,7 @@ impl Kernel {
     }
 
     fn delay_notification(&mut self, component: HolderId, name: LocalName, delay: Duration) {
-        let time_us = self.set_timer(component, name, delay, Alarm::NotifyWatcherWithoutPoll);
+        let time_us = self.set_timer(component, name, delay, Alarm::NotifyWatcherWithoutFlush);
         self.get_watcher_mut(component, name).alarm_time_us = Some(time_us);
     }
 

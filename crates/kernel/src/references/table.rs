@@ -131,5 +131,6 @@ impl Kernel {
             self.store.delete(ReplacedNameKey(holder, identity));
         }
         self.release_identity(&identity);
+        self.review_released_import(identity);
     }
 }

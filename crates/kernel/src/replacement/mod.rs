@@ -2,7 +2,8 @@
 //!
 //! A replacement has no components. Its rows are those that the lost shard would have if it had
 //! dropped everything but its [idempotency keys](keys): the counts that other shards rely on, and outboxes that release all others
-//! and reject each promise that it could have settled. The other shards need no repair of their own.
+//! and reject each promise that it could have settled. The other shards need no repair of their own,
+//! except that they build their [reference trees](crate::ordering::reference_tree::registration) anew.
 //!
 //! The rows follow from a consistent cut of the survivors. They stay valid after the cut, because a
 //! lost shard sends nothing, and whatever the survivors send it later waits in their outboxes.

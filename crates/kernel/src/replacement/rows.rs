@@ -21,6 +21,7 @@ use crate::{
     channels::{MAX_SEGMENT_ITEM_COUNT, frame::Item},
     identity::{HolderId, Identity, Message, PromiseId, Sender},
     location::get_location,
+    ordering::reference_tree::registration::Registration,
     promises::value_cycles::CycleSearch,
     references::{bodies::StoredBody, is_counted},
     storage::{Key, MAX_PAGE_BYTES, encode, rows::*, schema::*},
@@ -40,6 +41,10 @@ impl Replacements {
     pub fn build(survey: Survey, lost_shards: &BTreeSet<ShardId>, unix_time_us: u64) -> Self {
         let rows = lost_shards.iter().map(|shard| (*shard, BTreeMap::new())).collect();
         let mut replacements = Self { rows, outboxes: BTreeMap::new() };
+        for shard in lost_shards {
+            let registration = Registration::new(survey.registration_round + 1);
+            replacements.put_row(*shard, RegistrationKey(()), registration);
+        }
         let create_settlement = |promise| Item::Settle(promise, Err(create_loss_rejection()));
         for promise in survey.orphaned_promises {
             replacements.send_item(promise.shard, create_settlement(promise));

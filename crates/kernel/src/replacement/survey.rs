@@ -37,6 +37,8 @@ pub struct Survey {
     pub channels: BTreeMap<(ShardId, ShardId), Channel>,
     /// The sequence number of each survivor's last epoch that can have sent a segment.
     pub epochs: BTreeMap<ShardId, u32>,
+    /// The latest round in which a survivor has built its reference trees.
+    pub registration_round: u64,
     pub holdings: BTreeMap<(Identity, ShardId), Holding>,
     /// Each component's `queued_bytes`, minus what the survivors have reported.
     pub charge_balances: BTreeMap<Sender, i64>,
@@ -73,6 +75,9 @@ impl Survey {
                 survey.epochs.extend([(shard, row.epoch as u32)])
             });
             visit_rows(reader, |_: ConfirmedEpochKey, row| survey.epochs.extend([(shard, row)]));
+            visit_rows(reader, |_: RegistrationKey, row| {
+                survey.registration_round = survey.registration_round.max(row.round)
+            });
             survey.read_counts(shard, reader);
             survey.read_charges(shard, reader);
             survey.read_transfers(shard, reader, lost_shards);

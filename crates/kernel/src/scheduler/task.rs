@@ -40,14 +40,18 @@ pub enum TaskKind {
     /// Due timers that may have to follow a settlement or a deferred segment.
     HeldTimers,
     Modules,
-    /// Asks peers what they have sent, on behalf of due timers.
-    Polls,
+    /// Registers references, closes idle pairs and removes unneeded nodes.
+    ReferenceTrees,
     /// Clients' requests that wait for the owner's turn.
     Requests,
     RestoreHookScan,
+    /// The queries of flushes of senders whose answers wait for a settlement.
+    SenderQueries,
     SessionReview,
     Settlements,
     Sweep,
+    /// Reports the resolvers that format version 3 stored.
+    SwitchScan,
     TreeScan,
 }
 

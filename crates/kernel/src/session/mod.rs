@@ -83,6 +83,14 @@ pub struct RequestContext {
     pub ingress_delay: Duration,
 }
 
+/// An authorized import that waits for another shard.
+#[derive(Clone, Copy)]
+pub struct ImportRequest {
+    pub context: RequestContext,
+    session: SessionId,
+    identity: Identity,
+}
+
 fn require_operator(principal: Principal, action: &str) -> Result<(), RequestError> {
     match principal.is_operator {
         true => Ok(()),
@@ -187,10 +195,10 @@ impl Kernel {
                 if options.is_target_cached && self.has_ended_owner(identity) {
                     return Err(results::create_stale_target_error());
                 }
-                self.mark_repeated_import(session, identity);
-                let name = self.hold_identity(session, identity);
-                self.mark_imported_name(session, name);
-                Ok(Some(Response::Imported(name)))
+                let request = ImportRequest { context, session: id, identity };
+                let is_member = (identity.get_receiver())
+                    .is_none_or(|component| self.join_reference_tree(component, request));
+                Ok(is_member.then(|| self.import_identity(session, identity)))
             }
             SessionOperation::Identify(name) => {
                 // Any caller can ask whose upgrade rejected its call.
@@ -268,6 +276,23 @@ impl Kernel {
             self.require_component(component)?;
         }
         Ok(identity)
+    }
+
+    fn import_identity(&mut self, session: HolderId, identity: Identity) -> Response {
+        self.mark_repeated_import(session, identity);
+        let name = self.hold_identity(session, identity);
+        self.mark_imported_name(session, name);
+        Response::Imported(name)
+    }
+
+    /// The session may have ended, or its token been revoked, while the request waited.
+    pub(crate) fn resume_import(&mut self, request: ImportRequest) {
+        let ImportRequest { context, session, identity } = request;
+        let response = match self.authorize_session(context.principal, session) {
+            Ok(session) => self.import_identity(session, identity),
+            Err(error) => Response::Refused(error),
+        };
+        self.send_response(context.reply_to, response);
     }
 
     /// Returns the session's name for `identity`, which it then holds until it releases it.

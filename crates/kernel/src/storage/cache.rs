@@ -10,7 +10,10 @@ use slab::Slab;
 use smallvec::SmallVec;
 use vatwork_types::{hashing::ProcessSeed, state::Overlay};
 
-use super::{Key, decode, encode_into};
+use super::{
+    Key, decode, encode_into,
+    reference_counts::{ReferenceCounts, is_counted_table},
+};
 
 /// Estimated cost of a read that misses the cache.
 const READ_COST_NS: u64 = 4000;
@@ -30,13 +33,29 @@ pub struct Backend {
     pub overlay: Overlay,
     /// Estimated CPU time so far. The kernel has no clock, so it budgets slices with this.
     pub cost_ns: u64,
+    /// `None` until a count is needed.
+    pub reference_counts: Option<ReferenceCounts>,
     key_buffer: Vec<u8>,
     value_buffer: Vec<u8>,
 }
 
 impl Backend {
     pub fn new(overlay: Overlay) -> Self {
-        Self { overlay, cost_ns: 0, key_buffer: Vec::new(), value_buffer: Vec::new() }
+        let (key_buffer, value_buffer) = Default::default();
+        Self { overlay, cost_ns: 0, reference_counts: None, key_buffer, value_buffer }
+    }
+
+    #[inline]
+    fn find_reference_counts<K: Key>(&mut self) -> Option<&mut ReferenceCounts> {
+        self.reference_counts.as_mut().filter(|_| const { is_counted_table::<K>() })
+    }
+
+    /// `row` has become clean if `delta` is 1, and has ceased to be if it is -1.
+    #[inline]
+    fn count_references<K: Key>(&mut self, key: &K, row: Option<&K::Row>, delta: i64) {
+        if let Some((counts, row)) = self.find_reference_counts::<K>().zip(row) {
+            counts.adjust_row(key, row, delta);
+        }
     }
 
     fn buffer_key<K: Key>(&mut self, key: &K) {
@@ -79,6 +98,7 @@ impl<K: Key> CachedRow<K> {
 
     fn write_back(&mut self, backend: &mut Backend) {
         self.is_dirty = false;
+        backend.count_references(&self.key, self.row.as_ref(), 1);
         let Some(row) = &self.row else {
             if self.stored.take().is_some() {
                 backend.delete_value(&self.key);
@@ -187,6 +207,7 @@ impl<K: Key> TableCache<K> {
         cached.is_referenced = true;
         if access != Access::Read && !std::mem::replace(&mut cached.is_dirty, true) {
             backend.cost_ns += WRITE_COST_NS;
+            backend.count_references(&cached.key, cached.row.as_ref(), -1);
             self.dirty_indexes.push(index);
         }
         &mut cached.row
@@ -233,23 +254,30 @@ impl<K: Key> TableCache<K> {
     }
 
     pub fn remove_row(&mut self, backend: &mut Backend, key: &K) -> Option<K::Row> {
-        let (is_stored, row) = match self.find_index(key) {
+        let (is_stored, is_dirty, row) = match self.find_index(key) {
             Ok(index) => {
                 let cached = self.take_row(index);
-                (cached.stored.is_some(), cached.row)
+                (cached.stored.is_some(), cached.is_dirty, cached.row)
             }
             Err(_) if K::IS_RESIDENT => return None,
-            Err(_) => (true, Some(decode(&backend.read_value(key)?))),
+            Err(_) => (true, false, Some(decode(&backend.read_value(key)?))),
         };
+        backend.count_references(key, row.as_ref().filter(|_| !is_dirty), -1);
         if is_stored {
             backend.delete_value(key);
         }
         row
     }
 
-    /// Like `remove_row`, but never reads the row.
+    /// Like `remove_row`, but reads the row only if its references are counted.
     pub fn delete_row(&mut self, backend: &mut Backend, key: &K) {
-        if self.find_index(key).ok().is_none_or(|index| self.take_row(index).stored.is_some()) {
+        if backend.find_reference_counts::<K>().is_some() {
+            self.remove_row(backend, key);
+        } else if self
+            .find_index(key)
+            .ok()
+            .is_none_or(|index| self.take_row(index).stored.is_some())
+        {
             backend.delete_value(key);
         }
     }
@@ -261,6 +289,7 @@ impl<K: Key> TableCache<K> {
             return;
         }
         backend.cost_ns += WRITE_COST_NS;
+        backend.count_references(&key, Some(&row), 1);
         backend.buffer_key(&key);
         backend.value_buffer.clear();
         encode_into(&row, &mut backend.value_buffer);

@@ -245,6 +245,21 @@ impl KeyRange {
         ))
     }
 
+    /// The reverse entries of all objects of `owner`.
+    pub fn from_imported_objects(owner: ComponentId) -> Self {
+        Self::from_prefix::<super::schema::ImportNameKey>((false, owner))
+    }
+
+    /// The reverse entries of all `Admin` capabilities, and those of all objects.
+    pub fn list_receiver_imports() -> [Self; 2] {
+        let admin = Identity::Admin(HolderId::KERNEL.to_component(ShardId::CONTROL));
+        let variant_index = u64::from(super::encode(&admin)[0]);
+        [
+            Self::from_prefix::<super::schema::ImportNameKey>((true, variant_index)),
+            Self::from_prefix::<super::schema::ImportNameKey>(false),
+        ]
+    }
+
     /// Removes the keys up to and including `encoded_key`.
     pub fn skip_through(&mut self, encoded_key: &[u8]) {
         if encoded_key >= &self.start[..] {

@@ -13,6 +13,7 @@ mod key;
 mod key_filter;
 #[cfg(test)]
 mod pins;
+pub mod reference_counts;
 pub mod rows;
 pub mod schema;
 
@@ -46,7 +47,7 @@ pub trait Key: KeyPart + Clone + Debug + Eq + Hash + 'static {
     const TAG: u8;
     const IS_RESIDENT: bool;
     const IS_BULK: bool;
-    type Row: Serialize + DeserializeOwned;
+    type Row: Serialize + DeserializeOwned + 'static;
 
     fn select_cache(caches: &mut Caches) -> &mut TableCache<Self>;
 
@@ -169,8 +170,13 @@ impl Store {
         let [start, .., last] = &encoded_keys[..] else { return };
         let mut range = KeyRange { start: start.clone(), end: [&last[..], &[0]].concat() };
         if self.scan_bounded_page::<K>(&mut range, 1).is_empty() && range.is_empty() {
-            keys.iter().for_each(|key| K::select_cache(&mut self.caches).mark_absent(key.clone()));
+            keys.iter().for_each(|key| self.mark_absent(key.clone()));
         }
+    }
+
+    /// Saves the read of a row that the caller knows to be absent.
+    pub fn mark_absent<K: Key>(&mut self, key: K) {
+        K::select_cache(&mut self.caches).mark_absent(key);
     }
 
     pub fn remove<K: Key>(&mut self, key: K) -> Option<K::Row> {
@@ -197,6 +203,11 @@ impl Store {
         K::select_cache(&mut self.caches).delete_row(&mut self.backend, &key);
     }
 
+    /// Writes the changed rows of one table to the overlay.
+    pub fn flush_table<K: Key>(&mut self) {
+        K::select_cache(&mut self.caches).flush(&mut self.backend);
+    }
+
     /// Removes rows that are flushed and never accessed again. Cached copies are left to age out.
     pub fn delete_range(&mut self, start: &[u8], end: &[u8]) {
         self.backend.overlay.delete_range(start, end);
@@ -219,7 +230,7 @@ impl Store {
         limit: usize,
         scan: impl FnOnce(&Overlay, (&[u8], &[u8]), usize, &mut RowVisitor<'_>) -> bool,
     ) -> Option<Vec<(K, K::Row)>> {
-        K::select_cache(&mut self.caches).flush(&mut self.backend);
+        self.flush_table::<K>();
         let (mut rows, mut page_bytes, mut last_key) = (Vec::new(), 0, None);
         let mut add_row = |key: &[u8], value: &[u8]| {
             rows.push((K::from_bytes(key), decode(value)));

@@ -315,11 +315,12 @@ pub type AlarmHandle = (u64, LocalName);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Alarm {
-    /// After a poll of the other shards.
+    /// An ordered timer.
     NotifyWatcher,
     CheckIdleSession,
     ExpireResult(CommandId),
-    NotifyWatcherWithoutPoll,
+    /// An unordered timer, or the end of a back-off.
+    NotifyWatcherWithoutFlush,
     RemoveExpiredKey(String),
     RemoveExpiredKeys(Box<KeyRange>),
     RemoveUsedKey(ComponentId, vatwork_types::keys::KeyHash),

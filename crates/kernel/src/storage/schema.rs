@@ -307,6 +307,16 @@ define_tables! {
     46 Lazy terminated_trees: TerminatedTreeKey(tree: ComponentId)
         => crate::trees::termination::TerminatedTree;
 
+    /// This shard's node of each reference tree that it is in. `round` is that of `registration`.
+    220 Lazy tree_nodes: TreeNodeKey(round: u64, component: ComponentId)
+        => crate::ordering::reference_tree::TreeNode;
+    /// Present once the reference trees have been built anew.
+    221 Resident registration: RegistrationKey(unit: ())
+        => crate::ordering::reference_tree::registration::Registration;
+    /// The latest query of each component's flush of senders, while its answer waits for a settlement.
+    223 Resident sender_queries: SenderQueryKey(component: ComponentId)
+        => crate::ordering::senders::SenderFlushId;
+
     /// The non-empty flow queues.
     52 Resident flows: FlowKey(sender: HolderId, peer: ShardId, destination: Destination)
         => FlowQueue;
@@ -316,8 +326,6 @@ define_tables! {
     ) => Item;
     /// The items that follow several flow queues. `id` names no promise, and only has to be unique.
     222 Lazy trailers: TrailerKey(id: PromiseId) => crate::channels::trailers::Trailer;
-    /// The service time until which a timer may wait for the latest backlog that a peer has reported.
-    200 Lazy backlog_wait_end: BacklogWaitEndKey(unit: ()) => u64;
 
     /// The large bodies of messages, outcomes and results. They belong to no single holder.
     56 Lazy bodies: BodyKey(body: BodyId) => StoredBody;

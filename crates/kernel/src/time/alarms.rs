@@ -6,7 +6,10 @@ use std::{collections::BTreeSet, time::Duration};
 use vatwork_abi::{LocalName, NameKind};
 use vatwork_types::MonotonicTime;
 
-use super::{settlement_barrier::SettlementBarrier, timer_order::TimerOrder, timers::Timers};
+use super::{
+    held_timers::HeldTimers, settlement_barrier::SettlementBarrier, timer_order::TimerOrder,
+    timers::Timers,
+};
 use crate::{
     Kernel,
     identity::HolderId,
@@ -73,6 +76,7 @@ impl AlarmIndex {
 #[derive(Default)]
 pub struct Alarms {
     sessions: AlarmIndex,
+    pub(super) held_timers: HeldTimers,
     pub settlement_barrier: SettlementBarrier,
     pub timer_order: TimerOrder,
     pub timers: Timers,
@@ -156,7 +160,7 @@ impl Kernel {
             Some(Alarm::RemoveExpiredKey(key)) => self.check_expired_key(holder, key),
             Some(Alarm::RemoveUsedKey(scope, hash)) => self.remove_used_key(scope, hash),
             Some(Alarm::RemoveExpiredKeys(range)) => self.remove_expired_keys(holder, *range),
-            Some(Alarm::NotifyWatcher | Alarm::NotifyWatcherWithoutPoll) | None => {}
+            Some(Alarm::NotifyWatcher | Alarm::NotifyWatcherWithoutFlush) | None => {}
         }
         true
     }

@@ -126,8 +126,7 @@ impl Kernel {
     /// lasts long.
     pub(crate) fn get_checkpoint_deadline(&self) -> Option<MonotonicTime> {
         let ServiceClock { initial_us, stored_us, .. } = self.clock;
-        let time_us = self.get_first_unpolled_time_us().or(self.alarms.timers.get_first_time_us());
-        let remaining_us = time_us?.saturating_sub(stored_us);
+        let remaining_us = self.alarms.timers.get_first_time_us()?.saturating_sub(stored_us);
         let interval_us = (remaining_us / CHECKPOINT_DIVISOR)
             .min(stored_us.saturating_sub(initial_us))
             .clamp(MIN_CHECKPOINT_INTERVAL_US, MAX_CHECKPOINT_INTERVAL_US);

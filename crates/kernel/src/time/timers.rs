@@ -20,10 +20,8 @@ use crate::{
 const PAGE_ROW_COUNT: usize = 16;
 /// After a component's first timer is cancelled, its next one is looked up within this time.
 const CANCELLATION_REVIEW_DELAY_US: u64 = 100_000;
-/// A timer that needs no poll waits for an earlier one that does, until that one is this late.
-const MAX_ORDERED_DELAY_US: u64 = 100_000;
 
-/// No timer of the component precedes either field, except those that are held or wait for a poll.
+/// No timer of the component precedes either field, except those that are held or wait for a flush.
 struct Cursor {
     encoded_key: Vec<u8>,
     time_us: u64,
@@ -33,14 +31,21 @@ pub struct Timers {
     cursors: FxHashMap<HolderId, Cursor>,
     /// The `time_us` of each cursor, except while its component's task is responsible for it.
     wake_times: BTreeSet<(u64, HolderId)>,
+    /// For each component whose cursor has passed an ordered timer that waits for a flush, the first one's time.
+    skipped_times_us: FxHashMap<HolderId, u64>,
     /// The rows of the components whose cursors a new leader has yet to load.
     unloaded: KeyRange,
 }
 
 impl Default for Timers {
     fn default() -> Self {
-        let (cursors, wake_times) = Default::default();
-        Self { cursors, wake_times, unloaded: KeyRange::from_prefix::<TimerKey>(false) }
+        let (cursors, wake_times, skipped_times_us) = Default::default();
+        Self {
+            cursors,
+            wake_times,
+            skipped_times_us,
+            unloaded: KeyRange::from_prefix::<TimerKey>(false),
+        }
     }
 }
 
@@ -51,6 +56,10 @@ impl Timers {
             true => self.wake_times.first().map(|(time_us, _)| *time_us),
             false => Some(0),
         }
+    }
+
+    pub(super) fn has_skipped_timers(&self, component: HolderId) -> bool {
+        self.skipped_times_us.contains_key(&component)
     }
 
     /// Moves the cursor of `component` back to `time_us` and `encoded_key`, if it is ahead of them.
@@ -99,11 +108,16 @@ impl Kernel {
         self.store.delete(key);
     }
 
-    /// The poll that a timer of `component` at `time_us` has waited for is over.
-    pub(crate) fn resume_polled_timers(&mut self, component: HolderId, time_us: u64) {
-        let encoded_key = KeyRange::from_prefix::<TimerKey>((component, time_us)).start;
-        self.alarms.timers.rewind_cursor(component, time_us, encoded_key);
-        self.wake_alarm_task_at(time_us);
+    /// Returns the cursor of `component` to its skipped timers, if their flush has ended. Precedes each read of its
+    /// due timers, so that no ordered timer passes a skipped one.
+    pub(super) fn revisit_skipped_timers(&mut self, component: HolderId) {
+        self.get_flushed_end_us(component);
+        if !self.has_running_timer_flush(component)
+            && let Some(time_us) = self.alarms.timers.skipped_times_us.remove(&component)
+        {
+            let encoded_key = KeyRange::from_prefix::<TimerKey>((component, time_us)).start;
+            self.alarms.timers.rewind_cursor(component, time_us, encoded_key);
+        }
     }
 
     /// Does nothing if the timer was cancelled while it was held.
@@ -149,30 +163,30 @@ impl Kernel {
     }
 
     /// Returns the next due timers of `component`, which must have a cursor and no held timer. Each comes with
-    /// whether it has waited for a poll.
+    /// whether it is ordered. Skips the ordered ones that wait for a flush.
     pub(super) fn read_due_timers(&mut self, component: HolderId) -> Vec<(AlarmHandle, bool)> {
-        // No timer may pass one that was skipped for a poll that it needs too.
-        self.resume_polled_components();
         let cursor = self.alarms.timers.take_cursor(component).expect("component has a cursor");
         let mut range =
             KeyRange { start: cursor.encoded_key, ..KeyRange::from_prefix::<TimerKey>(component) };
         let page = self.store.scan_bounded_page::<TimerKey>(&mut range, PAGE_ROW_COUNT);
-        let (due_end_us, polled_end_us) = (self.get_due_end_us(), self.get_polled_end_us());
+        let due_end_us = self.get_due_end_us();
         let mut next_cursor =
             (!range.is_empty()).then_some(Cursor { encoded_key: range.start, ..cursor });
-        let (mut due_timers, mut unpolled_time_us) = (Vec::new(), None);
+        let mut due_timers = Vec::new();
         for (key @ TimerKey(_, time_us, name), alarm) in page {
-            let needs_poll = matches!(alarm, Alarm::NotifyWatcher);
-            let awaits_poll = needs_poll && (polled_end_us..due_end_us).contains(&time_us);
-            unpolled_time_us = unpolled_time_us.or(awaits_poll.then_some(time_us));
-            let review_time_us = time_us + MAX_ORDERED_DELAY_US * u64::from(awaits_poll);
-            if due_end_us <= review_time_us {
-                next_cursor = Some(Cursor { encoded_key: key.to_bytes(), time_us: review_time_us });
+            if due_end_us <= time_us {
+                next_cursor = Some(Cursor { encoded_key: key.to_bytes(), time_us });
                 break;
             }
-            due_timers.extend((!awaits_poll).then_some(((time_us, name), needs_poll)));
+            let is_ordered = matches!(alarm, Alarm::NotifyWatcher);
+            if is_ordered && !self.request_timer_flush(component, time_us, due_end_us) {
+                let skipped_us =
+                    self.alarms.timers.skipped_times_us.entry(component).or_insert(time_us);
+                *skipped_us = time_us.min(*skipped_us);
+            } else {
+                due_timers.push(((time_us, name), is_ordered));
+            }
         }
-        unpolled_time_us.into_iter().for_each(|time_us| self.request_poll(component, time_us));
         self.alarms.timers.cursors.extend(next_cursor.map(|cursor| (component, cursor)));
         due_timers
     }

@@ -9,7 +9,7 @@ use crate::support::*;
 pub fn release_and_audit(client: &mut Client, objects: &[Slot]) -> AuditReport {
     client.discard_all_results();
     client.run_command(Command::Release { names: objects.iter().map(|object| object.0).collect() });
-    client.run_until_idle();
+    client.run_until_idle_for(TREE_IDLE_TIME);
     client.audit_state()
 }
 
@@ -18,6 +18,10 @@ fn object_is_freed_only_after_its_last_holder_drops_it() {
     let mut client = Client::new(4);
     let [owner, first_holder, second_holder] =
         [2, 3, 4].map(|shard| client.spawn_service(shard).root);
+    // A holder tells the owner's shard when it leaves the reference tree, which needs a channel.
+    for holder in [first_holder, second_holder] {
+        client.call_method::<()>(holder, "flood", (owner, 1));
+    }
     let initial = release_and_audit(&mut client, &[]);
     let objects: Vec<Slot> = client.call_method(owner, "create", ("durable", 1000, ()));
     [first_holder, second_holder]

@@ -19,10 +19,6 @@ use vatwork_kernel::KernelConfig;
 
 use crate::{pending_commands::PendingCommands, random_faults::list_seeds, support::*};
 
-/// The rules that the kernel does not keep yet.
-const EXPECTED_FAILURES: &[Rule] =
-    &[Rule::TimerFollowsMessages, Rule::TimerFollowsResults, Rule::Locality];
-
 const COMPONENT_COUNT: usize = 10;
 /// The components below this index never exit.
 const PERMANENT_COMPONENT_COUNT: usize = 3;
@@ -269,7 +265,7 @@ impl Simulation {
 }
 
 fn judge_seed(seed: u64) -> Verdict {
-    let has_unreachable_shard = seed % 2 == 1 && !EXPECTED_FAILURES.contains(&Rule::Locality);
+    let has_unreachable_shard = seed % 2 == 1;
     let mut simulation = Simulation::new(seed, has_unreachable_shard);
     println!("seed={seed} shards={:?}", simulation.shards);
     simulation.run_program();
@@ -299,10 +295,8 @@ fn random_programs_keep_the_order_of_proofs_and_timers_under_faults() {
         }
         // The first violation of each rule.
         for (rule, evidence) in BTreeMap::from_iter(verdict.violations.into_iter().rev()) {
-            if !EXPECTED_FAILURES.contains(&rule) {
-                println!("seed={seed} violates rule={rule:?}: {evidence}");
-                failed_seeds.entry(rule).or_default().push(seed);
-            }
+            println!("seed={seed} violates rule={rule:?}: {evidence}");
+            failed_seeds.entry(rule).or_default().push(seed);
         }
     }
     println!("check_counts={check_counts:?}");

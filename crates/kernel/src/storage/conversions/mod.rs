@@ -52,6 +52,7 @@ const CONVERSIONS: &[Conversion] = &[
     Conversion::from_rows(FormatVersion::V4, ordering::DROPPED_TABLES[2], ordering::delete_row),
     Conversion::from_rows(FormatVersion::V4, ordering::DROPPED_TABLES[3], ordering::delete_row),
     Conversion::from_rows(FormatVersion::V4, ordering::DROPPED_TABLES[4], ordering::delete_row),
+    Conversion::from_rows(FormatVersion::V4, ordering::DROPPED_TABLES[5], ordering::delete_row),
     // The retry chains of timers.
     Conversion::from_rows(FormatVersion::V4, 170, ordering::delete_row),
     // Table 134 listed the shards that a forced one had compared its channels with.

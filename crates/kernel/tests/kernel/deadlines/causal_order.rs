@@ -337,20 +337,6 @@ fn long_outage_between_other_shards_does_not_delay_a_timer() {
 }
 
 #[test]
-fn short_timer_passes_an_earlier_one_only_if_its_poll_is_slow() {
-    for (outage_ms, expected_labels) in [(0, [1, 2, 3]), (500, [3, 1, 2])] {
-        let mut scenario = Scenario::new();
-        scenario.client.broken_links.extend((outage_ms > 0).then_some((2, 1)));
-        for (label, delay_us) in [(1, 10_000), (2, 10_000), (3, 9_999)] {
-            scenario.call(scenario.escrow.root, "set_timer", (label, delay_us));
-        }
-        scenario.client.run_for(Duration::from_millis(outage_ms));
-        scenario.client.broken_links.clear();
-        assert_eq!(scenario.read_labels(), expected_labels);
-    }
-}
-
-#[test]
 fn proof_follows_a_result_through_a_follower_that_a_short_outage_isolates() {
     for restarted_shard in [None, Some(3), Some(4), Some(5)] {
         let mut scenario = Scenario::with_shards(5);
@@ -371,29 +357,6 @@ fn proof_follows_a_result_through_a_follower_that_a_short_outage_isolates() {
 }
 
 #[test]
-fn unreachable_shard_delays_only_the_first_of_frequent_timers() {
-    let mut scenario = Scenario::new();
-    scenario.client.broken_links.insert((2, 1));
-    for (notification_count, wait_ms) in [(1, 3100), (2, 100), (3, 100)] {
-        scenario.set_timer(POLLED_DELAY);
-        scenario.client.run_for(Duration::from_millis(wait_ms));
-        assert_eq!(scenario.client.get_statistics(1).notification_count, notification_count);
-    }
-}
-
-#[test]
-fn unreachable_shard_and_short_leaderships_do_not_starve_a_timer() {
-    let mut scenario = Scenario::new();
-    scenario.client.broken_links.insert((2, 1));
-    scenario.set_timer(POLLED_DELAY);
-    for _ in 0..5 {
-        scenario.client.restart_leader(1);
-        scenario.client.run_for(Duration::from_millis(1500));
-    }
-    assert_eq!(read_log(&mut scenario.client, scenario.escrow.root), [TIMER.to_string()]);
-}
-
-#[test]
 fn new_leader_does_not_repeat_a_poll_for_a_termination_ahead_of_its_service_time() {
     for idle_ms in (0..100).step_by(20) {
         let mut scenario = Scenario::new();
@@ -409,15 +372,6 @@ fn new_leader_does_not_repeat_a_poll_for_a_termination_ahead_of_its_service_time
         assert!(frame_count < 30, "frame_count={frame_count} idle_ms={idle_ms}");
         assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
     }
-}
-
-#[test]
-fn timer_does_not_wait_for_the_flow_queue_of_an_unreachable_shard() {
-    let mut scenario = send_burst_before_deadline(12_000);
-    scenario.client.run_for(2 * ROUND_TIME);
-    scenario.client.broken_links.insert((1, 2));
-    scenario.client.run_for(Duration::from_secs(10));
-    assert_eq!(scenario.client.get_statistics(2).notification_count, 1);
 }
 
 #[test]

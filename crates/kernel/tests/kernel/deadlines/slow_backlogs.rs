@@ -47,18 +47,42 @@ fn overdue_timer_waits_for_its_backlog_under_a_new_leader() {
 }
 
 #[test]
-fn new_leader_stops_waiting_for_the_backlog_of_an_unreachable_shard() {
+fn only_an_unordered_timer_passes_the_backlog_of_an_unreachable_shard_despite_failovers() {
+    const UNORDERED: Label = 1000;
     let mut scenario = create_narrow_channel();
     let sender = scenario.spawn_peer(1).root;
+    scenario.call(scenario.escrow.root, "set_unordered_timer", (UNORDERED, 7_000_000));
     scenario.call(sender, "send", (scenario.escrow.root, 0..400));
     run_slow_rounds(&mut scenario.client, 6000);
-    assert!(scenario.client.get_statistics(2).notification_count == 0);
     scenario.client.broken_links.insert((1, 2));
-    let mut notification_count = 0;
     for _ in 0..5 {
         scenario.client.restart_leader(2);
         scenario.client.run_for(Duration::from_millis(1500));
-        notification_count += scenario.client.get_statistics(2).notification_count;
     }
-    assert_eq!(notification_count, 1);
+    let log = read_log(&mut scenario.client, scenario.escrow.root);
+    assert_eq!(log.last(), Some(&UNORDERED.to_string()));
+    scenario.client.broken_links.clear();
+    assert_eq!(scenario.read_labels().last_chunk(), Some(&[399, TIMER]));
+}
+
+#[test]
+fn timer_waits_for_the_longest_of_many_flow_queues_and_not_for_later_messages() {
+    let mut scenario = create_narrow_channel();
+    let senders = [1; 8].map(|shard| scenario.spawn_peer(shard).root);
+    let root = scenario.escrow.root;
+    scenario.client.broken_links.insert((1, 2));
+    for (index, sender) in (0..).zip(senders) {
+        scenario.call(sender, "send", (root, 0..20 + index));
+    }
+    scenario.client.run_for(Duration::from_secs(1));
+    scenario.client.restart_leader(1);
+    scenario.client.run_for(Duration::from_millis(10));
+    let later_sender = scenario.spawn_peer(1).root;
+    scenario.call(later_sender, "send", (root, 1000..1500));
+    scenario.client.broken_links.clear();
+    let labels = scenario.read_labels();
+    let timer_index = labels.iter().position(|label| *label == TIMER).unwrap();
+    assert!(labels[timer_index..].iter().all(|label| *label >= 1000), "{labels:?}");
+    assert!(labels[timer_index..].contains(&1300), "{labels:?}");
+    assert!(!scenario.client.audit_state().table_row_counts.contains_key("trailers"));
 }

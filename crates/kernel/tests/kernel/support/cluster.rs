@@ -21,6 +21,9 @@ pub const REPLY_ADDRESS: ReplyAddress =
 /// The simulated time of one round of slices, commits and frames.
 pub const ROUND_TIME: Duration = Duration::from_millis(1);
 
+/// A shard with nothing due within this time has no open pair in any reference tree.
+pub const TREE_IDLE_TIME: Duration = Duration::from_secs(12);
+
 pub const MAX_SKIPPED_COUNT: usize = 100;
 
 #[derive(Default)]

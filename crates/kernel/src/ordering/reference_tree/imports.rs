@@ -1,0 +1,65 @@
+//! Holds a session's import of another shard's component until the host has introduced this shard.
+//!
+//! An import is the only reference that no other shard has sent. The requests are volatile: their clients
+//! resend them after a failover.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use vatwork_types::{
+    ComponentId,
+    overload::Cause,
+    request::{RequestError, Response},
+};
+
+use super::TreeChange;
+use crate::{Kernel, session::ImportRequest};
+
+/// One more import of the same component displaces the oldest, whose client may have given up.
+const MAX_WAITING_COUNT: usize = 1024;
+const RETRY_DELAY_MS: u32 = 1000;
+
+/// Each component has a `Join` in transit.
+#[derive(Default)]
+pub(super) struct WaitingImports(BTreeMap<ComponentId, VecDeque<ImportRequest>>);
+
+impl Kernel {
+    /// Returns whether this shard is in the tree of `component`. If not, resumes `request` once it is.
+    pub(crate) fn join_reference_tree(
+        &mut self,
+        component: ComponentId,
+        request: ImportRequest,
+    ) -> bool {
+        if self.find_local_holder(component).is_some() {
+            return true;
+        }
+        if self.find_node(component).is_some() {
+            self.review_if_independent(component);
+            return true;
+        }
+        let requests =
+            self.ordering.reference_trees.waiting_imports.0.entry(component).or_default();
+        requests.push_back(request);
+        if requests.len() == 1 {
+            self.send_tree_change(self.get_location(component), component, TreeChange::Join);
+        } else if requests.len() > MAX_WAITING_COUNT
+            && let Some(oldest) = requests.pop_front()
+        {
+            let error = RequestError::from_overload(Cause::NotReady, RETRY_DELAY_MS);
+            self.send_response(oldest.context.reply_to, Response::Refused(error));
+        }
+        false
+    }
+
+    pub(super) fn resume_waiting_imports(&mut self, component: ComponentId) {
+        let requests = self.ordering.reference_trees.waiting_imports.0.remove(&component);
+        requests.into_iter().flatten().for_each(|request| self.resume_import(request));
+    }
+
+    /// The `Join` items of an earlier registration round have no effect.
+    pub(super) fn repeat_joins(&mut self) {
+        let components = self.ordering.reference_trees.waiting_imports.0.keys();
+        for component in Vec::from_iter(components.copied()) {
+            self.send_tree_change(self.get_location(component), component, TreeChange::Join);
+        }
+    }
+}
