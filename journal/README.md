@@ -84,6 +84,7 @@ open bugs.
 - [Checking upgrades against the layouts of live records](design/record-layouts.md)
 - [Recounting in bounded memory](design/recount.md)
 - [Recovering from a rolled-back or empty disk](design/recovery-rule.md)
+- [Reference trees and the flush of senders](design/reference-trees.md)
 - [A command states its end state](design/repeated-commands.md)
 - [Memory over repeated runs](design/repeated-runs.md)
 - [Growing from one node, and removed nodes](design/replica-count.md)

@@ -1,6 +1,7 @@
 # A timeout ran before a payment that was confirmed in time
 
-Found by a model acting as tester, with two triggers.
+Found by a model acting as tester, with two triggers. Release 0.4 fixes all of the cases below: an ordered timer [waits for the shards that reference its component](../design/reference-trees.md),
+without a limit. The rest of this entry describes 0.3, whose polls and reports are gone.
 
 **Behind a burst: fixed.** A payment waited behind 21 MB in its sender's flow queue, of which the escrow's shard knew nothing. A shard now reports the bounds of such a queue in the commit that changes it, and a due timer waits until the queue has passed the end that was reported before. The cost: one small item for each changed queue and commit, and a timer waits up to 3 s for a shard that fails during a burst.
 

@@ -1,10 +1,4 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A payer's shard cannot reach an escrow's for over 3 s; the timer is shorter than 10 ms; or the payment waits
-#   behind retries or among the waiters of a shared promise
-# effect: The timeout beats a payment that only the payer's shard had confirmed. For a long outage this is
-#   [inherent](journal/bugs/timeout-before-payment.md).
-# avoid: Rely on the result of the call or on `send`, and let the escrow refund a payment that follows its timeout.
+# test: pass
 """A payment to another shard must be saved one commit after it is sent, if its flow has no backlog.
 
 A payer has sent many messages to a promise of a local receiver. One delivery resolves that promise and pays an

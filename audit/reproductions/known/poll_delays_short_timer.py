@@ -1,7 +1,7 @@
 # test: pass
 # test: pass --backoff
 # measures latency
-"""A timer under 10 ms does not poll, and back-off lasts at most 1 s. An unrelated dead shard must delay neither.
+"""A timer asks no unrelated shard, and back-off lasts at most 1 s. An unrelated dead shard must delay neither.
 
 A component runs a loop of 5 ms timers, or with `--backoff` of rejected calls in its own shard. It also sets one
 deadline of 100 ms while the sole replica of an unused shard is dead. The control kills no node.

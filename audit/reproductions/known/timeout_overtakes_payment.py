@@ -1,12 +1,6 @@
 # test: race
 # test: race --partition
-# test: fail --partition --long
-# known issue: Lost data and wrong answers
-# trigger: A payer's shard cannot reach an escrow's for over 3 s; the timer is shorter than 10 ms; or the payment waits
-#   behind retries or among the waiters of a shared promise
-# effect: The timeout beats a payment that only the payer's shard had confirmed. For a long outage this is
-#   [inherent](journal/bugs/timeout-before-payment.md).
-# avoid: Rely on the result of the call or on `send`, and let the escrow refund a payment that follows its timeout.
+# test: race --partition --long
 """A payment is confirmed to its client before a deadline. It must run before the timeout.
 
 The trigger is a burst of 21 MB ahead of it in its flow, on a healthy cluster. With `--partition` it is a client's

@@ -1,10 +1,10 @@
 # test: race
 # test: race --second-outage
-"""A timer of 10 ms or more must follow a payment that was sent before it was due, through an outage of under 3 s.
+"""A timer must follow a payment that was sent before it was due, through an outage.
 
 By default the payment is a result that a relay in a third shard follows, and the link from the payer to the relay
 fails for 1.5 s. With `--second-outage` it is a direct message, and its link fails for 1.5 s, shortly after it has
-recovered from an outage that made a poll time out. With `--late-recovery` that link fails once, for 2.8 s.
+recovered from an outage of over 3 s, during which an unordered timer fired. With `--late-recovery` that link fails once, for 2.8 s.
 The control omits the outage, or with `--second-outage` the first one.
 """
 
@@ -31,8 +31,9 @@ def reproduce() -> tuple[bool, str]:
         time.sleep(0.5)
     if has_second_outage and not IS_CONTROL:
         cluster.block_directions([link, link[::-1]])
-        bystander.call("set_deadline", delay_ms=100)
+        bystander.call("set_deadline", delay_ms=0)
         assert wait_until(lambda: bystander.call("get_events"), 10, 0.02)
+        time.sleep(3.1)
         cluster.block_directions([])
         remote_bystander.call("get_events")
     cluster.block_directions([] if IS_CONTROL and not has_second_outage else [link, link[::-1]])

@@ -10,7 +10,7 @@ use vatwork_types::{ShardId, state::StateReader};
 use crate::{cluster::Cluster, model::TreeCounts, program::Marker};
 
 /// The tables whose rows are permanent: exit records, and what describes a shard or a channel.
-const PERMANENT_TABLES: [&str; 9] = [
+const PERMANENT_TABLES: [&str; 10] = [
     "header",
     "manifests",
     "components",
@@ -19,6 +19,7 @@ const PERMANENT_TABLES: [&str; 9] = [
     "history",
     "logs",
     "channels",
+    "registration",
     "restore",
 ];
 

@@ -69,6 +69,8 @@ fn tables_and_disk_use_return_to_their_baseline_after_300_upgrades() {
             assert_eq!(report.abandoned_object_count, u64::from(item_count));
         }
         cluster.send(owner.run((0..item_count).map(Release).collect()));
+        // A shard leaves a reference tree only after its pairs have closed.
+        cluster.advance_time(Duration::from_secs(15));
         cluster.run_until_idle();
         let tables = [holder, owner].map(|probe| cluster.inspect(probe).tables);
         (
