@@ -17,3 +17,5 @@ Deleting them only at the limit would make the refusal depend on the load, witho
 
 A second model checked that argument, and agrees. Charging ended sessions only in bytes would remove the limit of 65,536. But release 0.2 let a program free its quota with `DELETE`, and
 one that closes sessions with 5 MB of keyed results a second would fill the smallest default quota within the default retention.
+
+**In 0.4** the target [refuses a repeat](../design/keys-at-their-target.md) in a new session. `connectors/ended_http_session_refuses_key` asserts that, and the manual lists the freed results as a limit.

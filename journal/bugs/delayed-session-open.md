@@ -9,3 +9,5 @@
 - **Cost:** One row for each session, in a new table of format version 3.
 - **What remains:** An open without a process ID, as over HTTP, equals a new one, so it continues the session. If the close has freed the session, a copy creates an empty one, which expires.
   `connectors/delayed_http_open_continues_session` shows it with a paused node, and is expected to fail. A process ID that the node chooses would not help, because the caller's repeat gets another.
+
+**Fixed for HTTP in 0.4.** The node passes on the time of the request, and the shard compares it with that of the close. gRPC opens without a process ID are refused.

@@ -14,3 +14,5 @@ and `key_deadline` is in another shard's service time. A fix needs a record that
 **Cost.** If both sessions store a key and the session's own shard is that slow, a repeat is refused with an unknown outcome instead of answered.
 
 **Test.** `connectors/key_expires_in_former_shard`. Its `--paused-client` is expected to fail.
+
+**Fixed in 0.4.** The target [stores each key](../design/keys-at-their-target.md), so no choice of session runs it again.

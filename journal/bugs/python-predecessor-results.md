@@ -11,3 +11,6 @@ That process would conclude that a payment was not saved. `close()` frees them, 
 A fix needs the shard to store which owners' results no later process can read, and a request that exempts the calls in progress at the end of a `with` block.
 
 **Test.** `connectors/python_takeover_keeps_results` is expected to fail.
+
+**Fixed in 0.4.** The shard records the first number of an owner that has automatic cleanup, and a takeover by another such process frees its results. The client cannot decide that, since its
+predecessor may be a manual session that will be resumed. A Python process that leaves its `with` block removes the record, because its calls in progress must still get their results.

@@ -29,3 +29,5 @@ A client of release 0.2 lists no shards. A session that read the history before 
 
 **Cost.** A different command under a used key also reads as unknown, and after a move is refused in the name's other shards too. An import by such a session takes two more requests to the control group.
 After a move, each of its commands with a new key queries the name's other shards, and waits while one is unavailable. Any token can read the history of a name that it is granted.
+
+**Fixed in 0.4.** The target [stores each key](../design/keys-at-their-target.md), so no choice of session runs it again.

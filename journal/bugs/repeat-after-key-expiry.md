@@ -21,3 +21,5 @@ A sessionless repeat is also unprotected if the client's session for that compon
 **Tests.** `expired_key_runs_again_only_with_a_deadline_from_after_its_expiry`, `connectors/delayed_python_repeat_runs_again`, and `connectors/delayed_repeat_runs_again`, whose `--proxy` is expected to fail.
 
 **Cost.** Two rows for each expired key, for one retention but [at least an hour](raise-readmits-forgotten-key.md), or until its session is freed, which no quota counts. A new table in format version 3. A key can be refused for 3 minutes after its expiry, and by a paused node until 10 s after the pause. After a pause of an hour, that node refuses new keys in sessions for those 10 s too.
+
+**In 0.4** an HTTP caller can state the time of its first attempt, and the target [remembers a key](../design/keys-at-their-target.md) after its session has expired.

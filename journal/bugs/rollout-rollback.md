@@ -30,3 +30,5 @@ A target that another command upgraded to the same module now counts as skipped.
 `operator/rollback_of_other_rollout`.
 
 **Cost.** One commit for each target in doubt, whose history shows a cancelled attempt.
+
+**In 0.4** only the rollout's key attributes an upgrade to it. The rollback names each target of the last batch that it skips for that reason.

@@ -9,3 +9,5 @@
 **Fix.** None was built. Only the control group knows of a move, so a correct check reads each name's history before every keyed call. Keyed calls to names that never moved would then wait for the control group.
 
 **Test.** `connectors/stale_session_repeats_call` is expected to fail.
+
+**Fixed in 0.4.** The target [stores each key](../design/keys-at-their-target.md), so no choice of session runs it again.

@@ -50,7 +50,8 @@ a terminated component's keys no longer change. The scope is set under the spawn
 ## Cost
 
 A message without a key costs one lookup in a resident table that is nearly always empty, and no write. A keyed call in its target's shard still takes one commit
-(`keyed_call_in_the_shard_of_its_target_takes_one_commit`). It reads one absent row, and writes two more: the key and its alarm.
+(`keyed_call_in_the_shard_of_its_target_takes_one_commit`). It reads one absent row, and writes two more: the key and its alarm, 92 bytes in that test.
+Without the check, the tests of repeats in `used_keys.rs` fail.
 
 ## Older clients and names
 

@@ -98,7 +98,7 @@ fn writer_waits_for_its_commits_while_a_bystander_is_served() {
 }
 
 // known issue: Other defects
-// trigger: A `Cleanup::Manual` session or a client of release 0.1 calls an overloaded component
+// trigger: A `Cleanup::Manual` session calls an overloaded component
 // effect: Its calls to other components [wait too](journal/bugs/loosened-tests.md).
 // avoid: Use a session for each target.
 #[test]

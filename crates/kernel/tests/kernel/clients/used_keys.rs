@@ -1,6 +1,6 @@
 //! A key runs at most once for each scope, client and namespace, whichever sessions send it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -67,10 +67,17 @@ fn deploy_successor(client: &mut Client, predecessor: &Spawned, shard: u32) -> S
         TERMINATE,
         TerminateArguments { reason: "".into() },
     );
+    spawn_successor(client, component, shard)
+}
+
+fn spawn_successor(client: &mut Client, component: ComponentId, shard: u32) -> Spawned {
     let (spawn_key, mut after) = (format!("after {component}"), None);
     loop {
-        let query = |component| Query::UsedKeys { component, after };
-        let Report::UsedKeys(page) = client.query_owner(predecessor.root, query) else { panic!() };
+        let query = ShardRequest::Inspect(Query::UsedKeys { component, after });
+        let Response::Report(report) = client.run_request(component.shard.0, query) else {
+            panic!("the query was refused");
+        };
+        let Report::UsedKeys(page) = *report else { panic!("report={report:?}") };
         after = page.keys.last().map(|record| record.hash);
         let inheritance = KeyInheritance { spawn_key: spawn_key.clone(), page };
         let response = client.run_request(shard, ShardRequest::InheritKeys(inheritance.into()));
@@ -200,6 +207,15 @@ fn repeat_that_is_delayed_until_its_key_is_removed_is_refused() {
     assert_eq!(add_with_key(&mut client, 2, &format_unnamed_key(4), component), create_total(2));
 }
 
+/// Continues `shard` from `stale_state`, which its peers must have seen it leave.
+fn replace_shard(client: &mut Client, shard: u32, stale_state: Rc<ShardState>) {
+    client.force_recovery(shard, stale_state);
+    client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
+    for (shard, steps) in client.plan_replacement_steps() {
+        client.load_replacement(shard, steps);
+    }
+}
+
 #[test]
 fn key_that_a_forced_recovery_has_lost_does_not_run_again() {
     let mut client = Client::new(2);
@@ -208,13 +224,24 @@ fn key_that_a_forced_recovery_has_lost_does_not_run_again() {
     client.run_until_idle();
     let stale_state = client.copy_state(2);
     assert_eq!(add_with_key(&mut client, 2, "desk", component), create_total(1));
-    client.force_recovery(2, stale_state);
-    client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
-    for (shard, steps) in client.plan_replacement_steps() {
-        client.load_replacement(shard, steps);
-    }
+    replace_shard(&mut client, 2, stale_state);
     assert_conflict(add_with_key(&mut client, 2, "desk", component));
     assert_eq!(client.call_method::<u64>(service.root, "add", 0), 1);
+}
+
+#[test]
+fn successor_of_a_lost_component_has_the_keys_of_the_stale_replica_until_they_expire() {
+    let mut client = Client::new(2);
+    let (service, component) = spawn_component(&mut client, 2);
+    assert_eq!(add_with_key(&mut client, 1, &format_unnamed_key(1), component), create_total(1));
+    let stale_state = client.copy_state(2);
+    client.call_method::<u64>(service.root, "add", 1);
+    replace_shard(&mut client, 2, stale_state);
+    let successor = spawn_successor(&mut client, component, 2);
+    let component = client.identify_owner(successor.root);
+    assert_conflict(add_with_key(&mut client, 1, &format_unnamed_key(2), component));
+    advance_hours(&mut client, 26);
+    assert_eq!(count_rows(&mut client, 2, USED_KEYS_TAG), 0);
 }
 
 #[test]
@@ -239,8 +266,8 @@ fn successor_in_any_shard_has_every_key_of_its_predecessors() {
     assert_eq!([1, 2].map(|shard| count_rows(&mut client, shard, USED_KEYS_TAG)), [0, 0]);
 }
 
-/// Each namespace and key adds another bit to the total, so a second run shows as a carry. Every pair
-/// is sent until the end, so the sum over all deployments must have each bit.
+/// Each namespace and key adds another bit to the total, so a second run shows as a carry. The sum over
+/// all deployments must have the bit of each key that was sent.
 #[test]
 fn key_runs_exactly_once_under_random_sessions_failovers_and_deployments() {
     const KEY_COUNT: u64 = 10;
