@@ -23,7 +23,7 @@ The measurements are from a 32-core machine with a load average of 100 to 250, s
 | RocksDB is compiled once, and cached by version and flags | At least three of four compilations with a cold cache, and all with a warm one |
 | Profile-guided builds move to `.ci/full` | One release build, and a training run, on the critical path |
 | Old releases are cached by commit | Two release builds, and a third for 0.3 |
-| The large model checks are cached by their sources | All of their time, unless the model changes. They use no production code, which the script checks |
+| The large model checks are cached by their sources | 32 CPU-minutes, unless the model changes. They use no production code, which the script checks |
 | Third-party crates are cached | One driver in a new directory: 229 CPU-seconds without it, 27 with it. Restoring 1.5 GB takes 2 s |
 | Drivers share a target directory, and are built first | Three builds of dependencies instead of six: 11.7 CPU-minutes in all, now outside every timeout |
 | One module builder copies a project whose SDK is compiled | The SDK is compiled once for each binary. A module takes seconds, and waits for no other |
@@ -52,6 +52,7 @@ Builds and simulations run at a lower priority than real clusters, instead of be
 - `wait_until_leading` allowed 120 s, while each starvation of a node postpones its leadership by 90 s. A longer timeout would hide a
   slow failback, and an immediate restart would stop testing the original process. So the 120 s remain. If they pass, and a leader has
   logged the postponement, the node is restarted. Otherwise the test fails as before.
+- `known/failover_ends_backlog_wait` waited 90 s for separate leaders, and failed for the same cause in the one full run. Its set-up now restarts a starved node.
 - The guess that many of the 73 long sleeps await a condition was wrong. Nearly all are the duration of a fault, or a window in which
   something must not happen, where a slow machine cannot cause a failure. One preceded an assertion about a membership change, and now polls.
 

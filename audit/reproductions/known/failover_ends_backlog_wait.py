@@ -7,6 +7,7 @@ burst takes several seconds. The leader of the escrow's shard gets SIGTERM, or S
 has waited for 4 s. The control stops no node.
 """
 
+import re
 import signal
 import sys
 import time
@@ -16,11 +17,29 @@ from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproductio
 TIMER_DELAY_S, OVERDUE_S = 0.5, 4
 
 
+def separate_leaders(cluster):
+    """A node that the machine's load has starved gets no leadership for 90 s, unless it restarts."""
+    restarted_processes = set()
+
+    def are_leaders_separate():
+        if len({shard["leader"] for shard in cluster.list_shards()[1:]}) == 2:
+            return True
+        logs = "".join(cluster.get_log_path(node).read_text() for node in cluster.nodes)
+        for node, boot_id in set(re.findall(r"starved node node=(\d+) boot_id=(\d+)", logs)) - restarted_processes:
+            restarted_processes.add((node, boot_id))
+            cluster.stop_node(int(node), signal.SIGTERM)
+            cluster.start_node(int(node))
+            assert cluster.wait_until_healthy(60)
+        return False
+
+    assert wait_until(are_leaders_separate, 90)
+
+
 def reproduce():
     module, cluster = build_module("party"), Cluster(shard_count=2, has_proxy=True)
     for name, shard in (("payer", 1), ("escrow", 2)):
         cluster.deploy_component(name, module, shard)
-    assert wait_until(lambda: len({shard["leader"] for shard in cluster.list_shards()[1:]}) == 2, 90)
+    separate_leaders(cluster)
     payer_leader = cluster.get_shard_status(1)["leader"]
     escrow = cluster.connect_client(payer_leader).open_session(shard=2).import_name("escrow")
     cluster.set_link_delay(0.02)
