@@ -242,7 +242,7 @@ components:
              permission_denied, not_found, unknown_session, no_stored_result, conflict, overloaded,
              key_of_predecessor, resend_refused, unavailable]
         message: { type: string }
-        outcome_unknown: { type: boolean, description: Whether the request may have taken effect. Absent in a cause. }
+        outcome_unknown: { type: boolean, description: "Whether the request may have taken effect, also through a method that passed on its result. Absent in a cause." }
         upgrade:
           type: object
           description: The outermost upgrade marker among the error and its causes.

@@ -21,6 +21,7 @@ open bugs.
 - [Scans over deleted rows](design/bounded-scans.md)
 - [The build states what the kernel used to infer](design/build-checks.md)
 - [One budget for the row caches](design/cache-budget.md)
+- [No call runs after an unread refusal](design/chains-of-calls.md)
 - [The changes of 0.3, and what each cost](design/changes-of-0.3.md)
 - [Coalescing a client's frames](design/client-coalescing.md)
 - [How the client resends and cleans up](design/client-resending.md)
@@ -75,6 +76,7 @@ open bugs.
 - [Old modules are refused, and their data opens whole](design/old-modules.md)
 - [Certificates, tokens and the service unit](design/operator-tools.md)
 - [An oracle for the order of proofs and timers](design/order-oracle.md)
+- [Limiting outcomes before their commit](design/outcomes-before-commit.md)
 - [Performance of releases 0.1 to 0.3](design/performance-up-to-0.3.md)
 - [Placement and distribution of the cluster map](design/placement-and-map-distribution.md)
 - [Planted bugs](design/planted-bugs.md)

@@ -1,6 +1,6 @@
 # A pipelined call can run after an earlier one was refused
 
-Found by a model that read the manual, and reproduced on real processes. **Fixed for Python calls to an overloaded target.**
+Found by a model that read the manual, and reproduced on real processes. The fix below covered only Python calls to an overloaded target, and is [replaced](../design/chains-of-calls.md).
 
 **Symptom.** Under overload, about 30 of a default session's pipelined calls were refused, and over 100 later ones ran. The accepted calls kept their order, and each refusal reached its `Pending`.
 
@@ -20,10 +20,10 @@ In the reproduction, 7 to 12 calls are then pending once the first burst has dra
 | Refuse the calls already submitted behind a refused one | Reasoned only. Those in flight may have been admitted, so the shard would have to do it, and each sampled refusal would discard a whole window. A call that is made just afterwards still runs, unless the target stays blocked until the application reads the refusal. Then one unread `Pending` would stop the session's other users, such as all HTTP callers of a token. |
 | Python resends the refused call until the application waits for it, and only then reports the refusal | Reasoned only. The calls behind it have been sent and can still be admitted, so the gap returns when the application waits, and until then a blocking call to that target hangs. |
 
-**Why the rest stays.** A full queue, a downstream queue or a full disk may never drain, and a call that waited for one would hold the calls to the target's other methods.
+**Why the rest stayed.** A full queue, a downstream queue or a full disk may never drain, and a call that waited for one would hold the calls to the target's other methods.
 Blocking the target until the application reads the refusal would hang a program that retries `start_call` and reads its results at the end. In Rust even the client's own refusal arrives through a `Pending`.
 Pipelining never makes a call depend on its predecessor's success: a later call also runs after an earlier one has trapped or failed. A refusal is one more such outcome, and is
 reported like them. With `sheds_load` off, a shard's refusal for overload is not final: the client resends the call, and later numbered calls to that target wait for it.
 So overload leaves no gap among them. An invalid call, such as one beyond the client's quota, is still refused for good while later ones can run, and keyed calls are outside that order.
 
-**Tests.** `known/session_calls_out_of_order` passes. `known/full_queue_leaves_gap` is expected to fail.
+**Tests.** `known/session_calls_out_of_order` and `known/full_queue_leaves_gap`.

@@ -1,6 +1,6 @@
 # Committed outcomes were dropped far above a client's quota
 
-**Found by** a model acting as tester. The manual admitted it. **Fixed, except on full disks.**
+**Found by** a model acting as tester. The manual admitted it. The fix below still dropped outcomes on full disks, and is [replaced](../design/outcomes-before-commit.md).
 
 **Symptom.** With `client_quota_mib=4`, 83 of 100 committed calls with results of 500 KB got `ResolverDropped`.
 

@@ -1,6 +1,6 @@
 # A client's outcomes filled one node's disk
 
-**Found by** a model acting as tester, on real processes. A regression of [storing outcomes above the quota](outcomes-above-the-quota.md).
+**Found by** a model acting as tester, on real processes. A regression of [storing outcomes above the quota](outcomes-above-the-quota.md). The fix below is [replaced](../design/outcomes-before-commit.md).
 
 **Symptom.** With `client_quota_mib=4`, 400 saved calls that each returned 1 MB filled a disk of 256 MiB in 6 s, and its node exited. The other two disks had 4 GiB.
 

@@ -1,12 +1,7 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A pipelined call is refused: in Rust for any overload, and in Python for a [cause](docs/overload.md#causes)
-#   other than `target_queue`, such as a full queue
-# effect: [Later calls run](journal/bugs/gaps-after-a-refusal.md) without it. The caller does get the refusal.
-# avoid: Await a call before one that depends on it, or turn off `sheds_load`.
+# test: pass
 """A Python session's pipelined call must not run after an earlier one whose refusal the application has not read.
 
-The calls fill the queue of a suspended component. The control sets `sheds_load=False`.
+The calls fill the queue of a suspended component. In the control they leave room for one more.
 """
 
 import contextlib
@@ -22,10 +17,10 @@ def reproduce():
     cluster = Cluster(1)
     cluster.deploy_component("counter", COUNTER_V1)
     client = cluster.connect_client()
-    session = client.open_session(shard=client.find_shard("counter"), sheds_load=not IS_CONTROL)
+    session = client.open_session(shard=client.find_shard("counter"))
     counter = session.import_name("counter")
     cluster.query_json("suspend", "counter")
-    for _ in range(QUEUE_CAPACITY // 256):
+    for _ in range(QUEUE_CAPACITY // 256 - IS_CONTROL):
         [counter.start_call("increment", amount=1) for _ in range(256)][-1].wait_for_ack()
     excess_call = counter.start_call("increment", amount=1)
     time.sleep(1)

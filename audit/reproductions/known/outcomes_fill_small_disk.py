@@ -1,15 +1,10 @@
 # test: pass requires=root
-# test: fail requires=root --default-quota
-# known issue: Lost data and wrong answers
-# trigger: A client's quota, by default at least 16 GiB, is above the free space of one node's disk, and it stores that
-#   much
-# effect: That node can [stop](journal/bugs/outcomes-fill-small-disk.md) within seconds. No data is lost.
-# avoid: Set `client_quota_mib` well below the smallest disk's available space.
+# test: pass requires=root --default-quota
 """A client with `client_quota_mib=4` must not stop a node by filling its disk.
 
 It needs root. One session has 400 calls saved at a suspended component, and each returns 1 MB after the resumption.
 The disk of one node is scaled down to 256 MiB, and the others have 4 GiB. The control's results have 100 bytes.
-With `--default-quota`, the outcomes are within the client's quota.
+With `--default-quota`, the quota follows the disks.
 """
 
 import sys

@@ -1,5 +1,5 @@
 # test: pass
-"""Numbered calls commit while their results exceed twice `client_quota_mib`. A fetch of each must get its outcome."""
+"""Numbered calls' results exceed twice `client_quota_mib`. A fetch of each call that commits must get its result."""
 
 import time
 
@@ -12,6 +12,7 @@ CALL_COUNT = 24
 def reproduce():
     module, cluster = build_module("party"), Cluster(1, node_flags=[] if IS_CONTROL else ["--client-quota-mib", "4"])
     cluster.deploy_component("party", module)
+    token = cluster.run_command("token", "create", "reader", "--root", "party").stdout.strip()
     stream = RawStream(cluster, 1)
     opened = stream.perform_request(open_session={"shard": 1, "key": "raw", "idle_timeout_s": 600, "process": 7})
 
@@ -29,10 +30,12 @@ def reproduce():
     while cluster.query_json("list")[0]["queued_event_count"] < CALL_COUNT:
         time.sleep(0.1)
     cluster.query_json("resume", "party")
-    assert all(stream.wait_for_response(request_id).HasField("fulfilled") for request_id in request_ids)
+    answered_count = sum(stream.wait_for_response(request_id).HasField("fulfilled") for request_id in request_ids)
     responses = (stream.perform_request(**create_request(fetch=command_id)) for command_id in command_ids)
-    dropped_count = sum(not response.HasField("fulfilled") for response in responses)
-    return dropped_count, f"{dropped_count} of {CALL_COUNT} fetches got no outcome"
+    fetched_count = sum(response.HasField("fulfilled") for response in responses)
+    committed_count = len(cluster.send_http(1, "/v1/components/party/call/list_numbers", token=token)[1]["result"])
+    has_bug = not 0 < committed_count == answered_count == fetched_count
+    return has_bug, f"{committed_count=}, {answered_count=}, {fetched_count=}"
 
 
 run_reproduction(reproduce)

@@ -1,5 +1,5 @@
 # test: pass
-"""Keyed calls commit while their results exceed twice `client_quota_mib`. A repeat of each must get its outcome."""
+"""Keyed calls' results exceed twice `client_quota_mib`. Each call that commits, and its repeat, must get its result."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -18,19 +18,22 @@ def reproduce():
     def has_outcome(number):
         try:
             party.call_with_key(str(number), "append_number", number=number, work_bytes=0, result_bytes=500_000)
-        except errors.ResolverDroppedError:
+        except errors.FailedError as error:
+            assert not error.is_outcome_unknown
             return False
         return True
 
+    token = cluster.run_command("token", "create", "reader", "--root", "party").stdout.strip()
     cluster.query_json("suspend", "party")
     with ThreadPoolExecutor(CALL_COUNT) as executor:
         calls = [executor.submit(has_outcome, number) for number in range(CALL_COUNT)]
         while cluster.query_json("list")[0]["queued_event_count"] < CALL_COUNT:
             time.sleep(0.1)
         cluster.query_json("resume", "party")
-        assert all(call.result() for call in calls), "a waiting call got no outcome"
-    dropped_count = sum(not has_outcome(number) for number in range(CALL_COUNT))
-    return dropped_count, f"{dropped_count} of {CALL_COUNT} repeats got ResolverDropped"
+        answered = [number for number, call in enumerate(calls) if call.result()]
+    repeated = [number for number in range(CALL_COUNT) if has_outcome(number)]
+    committed = sorted(cluster.send_http(1, "/v1/components/party/call/list_numbers", token=token)[1]["result"])
+    return not committed or not committed == answered == repeated, f"{committed=}, {answered=}, {repeated=}"
 
 
 run_reproduction(reproduce)

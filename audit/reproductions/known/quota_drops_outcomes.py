@@ -1,5 +1,5 @@
 # test: pass
-"""Accepted calls commit while their results exceed twice `client_quota_mib`. Each must keep its outcome."""
+"""Accepted calls' results exceed twice `client_quota_mib`. Each call that commits must keep its outcome."""
 
 import contextlib
 
@@ -23,10 +23,10 @@ def reproduce():
     for number, call in calls.items():
         try:
             call.wait_for_result()
-        except errors.ResolverDroppedError:
+        except errors.RejectionError:
             dropped.add(number)
     committed = set(cluster.send_http(1, "/v1/components/party/call/list_numbers", token=token)[1]["result"])
-    return dropped & committed, f"{len(dropped & committed)} of {len(committed)} committed calls got ResolverDropped"
+    return dropped & committed, f"{len(dropped & committed)} of {len(committed)} committed calls got no result"
 
 
 run_reproduction(reproduce)

@@ -8,7 +8,6 @@ from vatwork._dispatcher import (
     Submission,
 )
 from vatwork.v1.gateway_pb2 import Request, Response, ServerFrame
-from vatwork.v1.session_pb2 import TARGET_OVERLOAD_ADMIT, TARGET_OVERLOAD_REPORT
 
 LANE_CAPACITY = MAX_IN_FLIGHT_COUNT // 2
 
@@ -54,17 +53,6 @@ def test_overload_resends_in_order_after_the_delay_and_stale_refusals_are_ignore
     assert take_attempts(dispatcher, 0.5) == [(4, 2), (5, 3)]
     deliver_response(dispatcher, 0.5, request_id=3, refused={"out_of_sequence_expected": 2})
     assert take_attempts(dispatcher, 1) == []
-
-
-def test_pipelined_call_reports_an_overload_once_and_is_then_admitted():
-    dispatcher = Dispatcher()
-    operation = {"submit": {"id": {"sequence": 1}}, "target_overload": TARGET_OVERLOAD_REPORT}
-    dispatcher.add_submission(Submission(Request(session=operation), shard=1, lane=1))
-    for now, expected in enumerate([TARGET_OVERLOAD_REPORT, TARGET_OVERLOAD_ADMIT]):
-        [request] = dispatcher.take_requests(now)
-        assert request.session.target_overload == expected
-        refusal = {"overloaded_retry_after_ms": 20}
-        deliver_response(dispatcher, now, request_id=request.request_id, refused=refusal)
 
 
 def test_route_reset_resends_one_window_of_its_shard():

@@ -36,8 +36,8 @@ def test_refusals_cut_the_limit_once_and_only_for_their_target_and_method():
 def test_delay_in_the_targets_queue_cuts_the_limit_in_proportion():
     window = Windows(ClientBudget(), sheds_load=True).get_window(0, 1, "add")
     permits = [window.issue_permit(0, 0) for _ in range(1000)]
-    permits[-1].report_overload(0, errors.Overload("target_queue"), 0, 9 * MAX_QUEUE_DELAY_S)
-    assert window.get_limit(0) == pytest.approx(100)
+    permits[-1].report_overload(10 * MAX_QUEUE_DELAY_S, errors.Overload("target_queue"), 0)
+    assert window.get_limit(10 * MAX_QUEUE_DELAY_S) == pytest.approx(100)
 
 
 @pytest.mark.parametrize(("offered_count", "stall_ms"), [(30, range(0)), (7, range(1000, 2500))])
@@ -63,9 +63,9 @@ def test_queue_in_the_client_is_kept_short_and_a_stall_refuses_nothing(offered_c
     assert max(delays_s[-1000:]) < 2 * MAX_QUEUE_DELAY_S
 
 
-def test_session_that_sheds_no_load_reaches_other_targets_beside_a_full_queue(cluster, client):
+def test_default_session_reaches_other_targets_beside_a_full_queue(cluster, client):
     names = [cluster.deploy_component("counter_v1") for _ in range(2)]
-    with client.open_session(shard=client.find_shard(names[0]), sheds_load=False) as session:
+    with client.open_session(shard=client.find_shard(names[0])) as session:
         counter, bystander = map(session.import_name, names)
         cluster.run_command("suspend", names[0])
         calls = [counter.start_call("increment", amount=1) for _ in range(18_000)]
@@ -77,7 +77,7 @@ def test_session_that_sheds_no_load_reaches_other_targets_beside_a_full_queue(cl
 
 def test_excess_calls_are_refused_and_only_the_others_run_in_order(cluster, client):
     name, bystander_name = (cluster.deploy_component("counter_v1") for _ in range(2))
-    with client.open_session(shard=1) as session:
+    with client.open_session(shard=1, sheds_load=True) as session:
         counter = session.import_name(name)
         cluster.run_command("suspend", name)
         saved_calls, retry_delays = [], []
@@ -103,3 +103,22 @@ def test_excess_calls_are_refused_and_only_the_others_run_in_order(cluster, clie
         cluster.run_command("resume", name)
         assert [call.wait_for_result() for call in saved_calls] == list(range(1, 16_385))
         assert counter.call_with_key("key", "increment", amount=1) == 16_385
+
+
+@pytest.mark.parametrize("read_index", [0, 1])
+def test_calls_fail_after_a_refusal_until_one_of_their_errors_is_read(cluster, client, read_index):
+    names = [cluster.deploy_component("counter_v1") for _ in range(3)]
+    with client.open_session() as session:
+        counter, bystander, released = map(session.import_name, names)
+        session.release_references(released)
+        saved_call = counter.start_call("increment", amount=1)
+        refused_calls = [counter.start_call("increment", amount=value) for value in (released, 1)]
+        assert (saved_call.wait_for_result(), bystander.call("increment", amount=1)) == (1, 1)
+        refused_calls.append(counter.start_call("increment", amount=1))
+        expected_errors = [errors.InvalidRequestError, *[errors.PredecessorRefusedError] * 2]
+        with pytest.raises(expected_errors[read_index]):
+            refused_calls[read_index].wait_for_result()
+        assert counter.call("increment", amount=1) == 2
+        for call, expected in zip(refused_calls, expected_errors, strict=True):
+            with pytest.raises(expected):
+                call.wait_for_result()

@@ -16,6 +16,7 @@
 //! through any reachable node, until the cluster answers, and takes effect exactly once. Under
 //! overload it can instead fail with [`Error::Overloaded`], and then has no effect.
 
+mod chains;
 mod client;
 mod deferred_releases;
 mod discovery;

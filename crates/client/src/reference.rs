@@ -82,19 +82,21 @@ impl Reference {
         names_promise: bool,
     ) -> Pending<R> {
         let (target, method) = (self.0.name, method.to_owned());
-        self.submit_command(arguments.map(|arguments| Command::Call {
-            target,
-            method,
-            arguments,
-            names_promise,
-        }))
+        match arguments {
+            Ok(arguments) => {
+                self.submit_command(Ok(Command::Call { target, method, arguments, names_promise }))
+            }
+            Err(error) => self.0.session.refuse_message(target, error, decode_result),
+        }
     }
 
     /// Sends a one-way message. The result is ready once the target's shard has saved it.
     pub fn send(&self, method: &str, arguments: &impl Serialize) -> Pending<()> {
         let (target, method) = (self.0.name, method.to_owned());
-        let arguments = self.0.session.encode_value(arguments);
-        let command = arguments.map(|arguments| Command::Send { target, method, arguments });
+        let command = match self.0.session.encode_value(arguments) {
+            Ok(arguments) => Ok(Command::Send { target, method, arguments }),
+            Err(error) => return self.0.session.refuse_message(target, error, decode_done),
+        };
         let options = RequestOptions { needs_receipt: true, ..RequestOptions::default() };
         self.0.session.enqueue_command(options, None, command, decode_done)
     }

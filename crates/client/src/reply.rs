@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use vatwork_abi::LocalName;
 use vatwork_types::request::Response;
 
-use crate::{Error, Result, name_table::NameTable, unread_refusals::UnreadRefusals};
+use crate::{
+    Error, Result, chains::ChainStatus, name_table::NameTable, unread_refusals::UnreadRefusals,
+};
 
 #[derive(Default)]
 pub(crate) struct Reply {
@@ -31,10 +33,14 @@ struct ReplyState {
     waker: Option<Waker>,
     /// Of a message's session, until the caller has received an error.
     unread_refusals: Option<Arc<UnreadRefusals>>,
+    /// Of a message in a chain, until it is saved.
+    chain: Option<Arc<ChainStatus>>,
 }
 
 impl ReplyState {
     fn set_result(&mut self, result: Result<Response>) {
+        self.chain.take_if(|_| self.is_acknowledged);
+        self.chain.iter().for_each(|chain| chain.record_refusal());
         if let Some(unread_refusals) = &self.unread_refusals {
             match &result {
                 Err(error) if !self.is_acknowledged => unread_refusals.record_refusal(error),
@@ -49,21 +55,23 @@ impl ReplyState {
         if let Some(unread_refusals) = self.unread_refusals.take() {
             unread_refusals.record_read();
         }
+        self.chain.take().inspect(|chain| chain.record_read());
         Some(error)
     }
 }
 
 impl Reply {
     pub fn new(cleanup: Option<(Arc<NameTable>, u64)>) -> Arc<Self> {
-        Self::with_refusal_tracking(cleanup, None)
+        Self::with_refusal_tracking(cleanup, None, None)
     }
 
-    /// Like [`Self::new`]. An error before the ack counts in `unread_refusals` until it is read.
+    /// Like [`Self::new`]. An error before the ack counts in `unread_refusals` and `chain` until it is read.
     pub fn with_refusal_tracking(
         cleanup: Option<(Arc<NameTable>, u64)>,
         unread_refusals: Option<Arc<UnreadRefusals>>,
+        chain: Option<Arc<ChainStatus>>,
     ) -> Arc<Self> {
-        let state = ReplyState { unread_refusals, ..ReplyState::default() };
+        let state = ReplyState { unread_refusals, chain, ..ReplyState::default() };
         Arc::new(Self { state: Mutex::new(state), cleanup })
     }
 

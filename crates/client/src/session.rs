@@ -29,6 +29,7 @@ use vatwork_types::{
 
 use crate::{
     Client, Error, Pending, Reference, Result,
+    chains::Chains,
     client::check_key,
     deferred_releases::DeferredReleases,
     dispatch::{LaneKey, Submission, Timing},
@@ -54,16 +55,22 @@ pub struct SessionOptions {
     /// The session expires this long after the client stops keeping it alive. At most 90 days.
     pub idle_timeout: Duration,
     pub cleanup: Cleanup,
-    /// Under overload, excess messages fail with [`Error::Overloaded`], which bounds latency and
-    /// memory. Later messages may then be delivered without them. If this is off, every message
-    /// waits for its turn at its target, and the application must limit how many it submits.
+    /// For independent calls. Under overload, excess messages then fail with [`Error::Overloaded`], which bounds
+    /// latency and memory, and later ones are delivered without them. By default a message waits for its turn, and
+    /// after a refusal the later ones to its target fail until the application has read one of those errors.
     pub sheds_load: bool,
 }
 
 impl Default for SessionOptions {
     fn default() -> Self {
         let idle_timeout = Duration::from_secs(600);
-        Self { shard: None, key: None, idle_timeout, cleanup: Cleanup::Automatic, sheds_load: true }
+        Self {
+            shard: None,
+            key: None,
+            idle_timeout,
+            cleanup: Cleanup::Automatic,
+            sheds_load: false,
+        }
     }
 }
 
@@ -132,6 +139,8 @@ pub(crate) struct SessionState {
     /// From the newest `SessionOpened`.
     pub key_deadline: AtomicU64,
     windows: Windows,
+    /// Locked after `next_sequence`.
+    chains: Mutex<Chains>,
     pub names: Arc<NameTable>,
     /// Empty under [`Cleanup::Automatic`].
     deferred_releases: Mutex<DeferredReleases>,
@@ -170,6 +179,7 @@ impl Session {
             next_sequence: Mutex::new(next_sequence),
             key_deadline: AtomicU64::new(key_deadline),
             windows,
+            chains: Mutex::default(),
             names: Arc::default(),
             deferred_releases: Mutex::default(),
             unread_refusals: Arc::default(),
@@ -390,8 +400,9 @@ impl Session {
         command: Result<Command>,
         decoder: Decoder<R>,
     ) -> Pending<R> {
-        let is_message =
-            matches!(command, Ok(Command::Call { .. } | Command::Send { .. }) | Err(_));
+        let target = command.as_ref().ok().and_then(Command::get_target);
+        let chained_target = target.filter(|_| key.is_none() && !self.0.windows.sheds_load());
+        let is_message = target.is_some() || command.is_err();
         let unread_refusals = is_message.then(|| self.0.unread_refusals.clone());
         let admit_command = |command| {
             let command = check_command(key.as_deref(), command)?;
@@ -399,15 +410,12 @@ impl Session {
         };
         let (permit, command) = match command.and_then(admit_command) {
             Ok(admission) => admission,
-            Err(error) => {
-                let reply = Reply::with_refusal_tracking(None, unread_refusals);
-                return Pending::from_failed_reply(self, reply, error, decoder);
-            }
+            Err(error) => return self.refuse_command(chained_target, is_message, error, decoder),
         };
         let trace = crate::generate_trace();
         if let Some(key) = key {
             let (id, reply) =
-                (CommandId::Key(key), Reply::with_refusal_tracking(None, unread_refusals));
+                (CommandId::Key(key), Reply::with_refusal_tracking(None, unread_refusals, None));
             let key_deadline = match options.key_deadline {
                 0 => self.get_key_deadline(),
                 deadline => deadline,
@@ -426,11 +434,18 @@ impl Session {
         }
         let mut next_sequence = self.0.next_sequence.lock();
         let sequence = *next_sequence;
+        let chain = chained_target.map(|target| self.0.chains.lock().add_message(target, sequence));
+        if let Some(None) = chain {
+            let error = RequestError::PredecessorRefused.into();
+            return self.refuse_command(chained_target, is_message, error, decoder);
+        }
+        let (chain_start, chain) = chain.flatten().unzip();
+        let options = RequestOptions { chain_start: chain_start.unwrap_or(0), ..options };
         *next_sequence += 1;
         self.0.has_numbered_commands.store(true, Relaxed);
         let is_automatic = self.0.cleanup == Cleanup::Automatic;
         let cleanup = is_automatic.then(|| (self.0.names.clone(), sequence));
-        let reply = Reply::with_refusal_tracking(cleanup, unread_refusals);
+        let reply = Reply::with_refusal_tracking(cleanup, unread_refusals, chain);
         let id = CommandId::Sequence(sequence);
         self.enqueue_operation(
             options,
@@ -441,6 +456,29 @@ impl Session {
         Pending::new(self, reply, decoder)
             .with_identity(Some(self.0.numbering.to_application_sequence(sequence)), trace)
             .with_kernel_sequence(Some(sequence))
+    }
+
+    /// Fails a message to `target` whose arguments do not encode.
+    pub(crate) fn refuse_message<R>(
+        &self,
+        target: LocalName,
+        error: Error,
+        decoder: Decoder<R>,
+    ) -> Pending<R> {
+        self.refuse_command((!self.0.windows.sheds_load()).then_some(target), true, error, decoder)
+    }
+
+    fn refuse_command<R>(
+        &self,
+        chained_target: Option<LocalName>,
+        is_message: bool,
+        error: Error,
+        decoder: Decoder<R>,
+    ) -> Pending<R> {
+        let chain = chained_target.map(|target| self.0.chains.lock().add_unsent_message(target));
+        let unread_refusals = is_message.then(|| self.0.unread_refusals.clone());
+        let reply = Reply::with_refusal_tracking(None, unread_refusals, chain);
+        Pending::from_failed_reply(self, reply, error, decoder)
     }
 
     /// Only messages are limited: other commands cause no delivery.

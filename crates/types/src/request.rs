@@ -182,6 +182,11 @@ pub enum RequestError {
     /// The session's shard has lost commits, which may include an earlier attempt of the request.
     #[error("conflict: {message}")]
     ShardLost { message: String },
+    /// This message was not sent. Its sequence number is consumed.
+    #[error(
+        "the message was not sent, because an earlier one to its target was refused: repeat both in order"
+    )]
+    PredecessorRefused,
 }
 
 /// Ends the message of every key's `Conflict`. The Rust client of 0.3 recognizes one by this text.
@@ -239,7 +244,8 @@ impl RequestError {
             | Self::Invalid { .. }
             | Self::NotFound { .. }
             | Self::PermissionDenied { .. }
-            | Self::LoadShed { .. } => false,
+            | Self::LoadShed { .. }
+            | Self::PredecessorRefused => false,
         }
     }
 }

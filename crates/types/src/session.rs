@@ -82,7 +82,10 @@ pub struct RequestOptions {
     /// How long before its `key_deadline` was issued the request may have been made, in microseconds.
     /// It is also refused if its key may have expired in that time. Only the gateway sets this.
     pub request_age_us: u64,
-    pub target_overload: TargetOverload,
+    /// The sequence number of the first message of this one's chain, or 0 if it is independent. Once a message is
+    /// refused for good, the later ones of its chain get `PredecessorRefused`. A chain stays within one order group, and
+    /// its messages must be admitted in order. The group has one chain at a time.
+    pub chain_start: u64,
     /// From the command's `Accepted`. A `Fetch` is refused as `NoStoredResult` if the key has expired
     /// and now has another command's result. 0 accepts any result.
     pub fingerprint: u64,
@@ -101,18 +104,6 @@ pub struct OpenOptions {
     /// The Unix time of the request, or 0. It cannot continue a session that an operator has closed
     /// since. Only the gateway sets this, because its opens have no `process`.
     pub submission_time_us: u64,
-}
-
-/// What a session that sheds load does with a numbered message whose target is overloaded.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TargetOverload {
-    /// `LoadShed`, which consumes its sequence number, so later messages can run without it.
-    #[default]
-    Shed,
-    /// `Overloaded`, so that the client reduces its rate and resends it.
-    Report,
-    /// It joins the target's queue, as in a session that sheds no load.
-    Admit,
 }
 
 /// How often to renew a session and its `key_deadline`. An expired key cannot be reused until then.

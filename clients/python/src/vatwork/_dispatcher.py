@@ -17,9 +17,10 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from vatwork import errors
+from vatwork._chains import Chain
 from vatwork._window import Permit
 from vatwork.v1.gateway_pb2 import Refusal, Request, Response, ServerFrame
-from vatwork.v1.session_pb2 import TARGET_OVERLOAD_ADMIT, AllocatedId, SessionRequest
+from vatwork.v1.session_pb2 import AllocatedId, SessionRequest
 
 # For a session's requests in flight. A lane can take only as much as remains free.
 MAX_IN_FLIGHT_COUNT = 512
@@ -120,6 +121,7 @@ class Submission:
     on_answer: Callable[[], None] = ignore_event
     """Called at the last response, before any waiter can observe it."""
     permit: Permit | None = None
+    chain: Chain | None = None
     save_status: SaveStatus | None = None
     """Of a command's session."""
     unread_refusals: UnreadRefusals | None = None
@@ -150,6 +152,8 @@ class Submission:
                 self.save_status.is_reported = True
             if refusals := self.unread_refusals:
                 refusals.record_read(self)
+            if self.chain and not self.is_acknowledged:
+                self.chain.record_read(self.request.session.chain_start)
             raise copy_error(self.outcome)
         assert self.outcome is not None
         return self.outcome
@@ -325,9 +329,6 @@ class Dispatcher:
 
     def _start_attempt(self, queue: RequestQueue, lane: Lane, now: float) -> Request:
         submission = lane.unsent.popleft()
-        # One report of an overload cuts the window. Further refusals could starve the call.
-        if submission.attempt_count and submission.request.session.target_overload:
-            submission.request.session.target_overload = TARGET_OVERLOAD_ADMIT
         submission.attempt_count += 1
         submission.request.request_id = request_id = next(self._request_ids)
         self._queues_by_request_id[request_id] = (queue, submission)
@@ -370,12 +371,7 @@ class Dispatcher:
         permit = submission.permit
         if permit and lane and refusal_kind in OVERLOAD_REFUSAL_KINDS:
             overload = convert_overload(response.refused)
-            # The shard will admit the resend, so only the window limits the target's queue.
-            is_admitted = submission.request.session.target_overload and (
-                overload.cause == "target_queue"
-            )
-            excess_delay_s = response.refused.overloaded_retry_after_ms / 1000 if is_admitted else 0
-            permit.report_overload(now, overload, len(lane.unacknowledged), excess_delay_s)
+            permit.report_overload(now, overload, len(lane.unacknowledged))
         if refusal_kind in RESEND_REFUSAL_KINDS and not submission.can_be_withdrawn():
             delay_s = response.refused.overloaded_retry_after_ms / 1000 or RESET_DELAY_S
             # An accepted command is fetched again at the queue's `fetch_time`.
@@ -451,6 +447,10 @@ def convert_refusal(refusal: Refusal) -> errors.VatworkError:
             return errors.SessionFencedError("another process has taken over the session")
         case "no_stored_result":
             return errors.NotFoundError("the command has no stored result")
+        case "predecessor_refused":
+            return errors.PredecessorRefusedError(
+                "the message was not sent, because an earlier one to its target was refused"
+            )
         case "invalid":
             return errors.InvalidRequestError(refusal.invalid)
         case "not_found":

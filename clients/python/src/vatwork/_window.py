@@ -160,20 +160,15 @@ class Permit:
             if window.detector.record_departure(now, now - self.entry_time, window.unsent_count):
                 self.report_overload(now, CLIENT_OVERLOAD, 0)
 
-    def report_overload(
-        self, now: float, overload: Overload, in_flight_count: int, excess_delay_s: float = 0
-    ) -> None:
-        """A message that entered the window before the last cut only delays the limit's growth.
-
-        `excess_delay_s` is how much longer than `MAX_QUEUE_DELAY_S` it waits in its target's queue.
-        """
+    def report_overload(self, now: float, overload: Overload, in_flight_count: int) -> None:
+        """A message that entered the window before the last cut only delays the limit's growth."""
         window = self.window
         old_limit, window.growth_start_time = window.get_limit(now), now
         if min(self.entry_time, now - MAX_QUEUE_DELAY_S) <= window.reduction_time:
             return
         count = window.unanswered_count if window.sheds_load else in_flight_count
         limit = min(old_limit, count) * REDUCTION_FACTOR
-        delay_s = now - self.entry_time + (excess_delay_s and MAX_QUEUE_DELAY_S + excess_delay_s)
+        delay_s = now - self.entry_time
         if window.sheds_load and delay_s > 0:
             # The delay is proportional to the position, so this one would have been acceptable.
             limit = min(limit, self.position * MAX_QUEUE_DELAY_S / delay_s)

@@ -57,14 +57,15 @@ class Client:
         shard: int | None = None,
         key: str | None = None,
         idle_timeout_s: float = 600,
-        sheds_load: bool = True,
+        sheds_load: bool = False,
         takes_over: bool = True,
     ) -> Session:
         """Opens a session, or returns to the one that this client opened with `key` in `shard`.
 
         The default `shard` is a random one, or with a `key` the first. The session expires
-        `idle_timeout_s` after the client stops keeping it alive. Without `sheds_load`, excess
-        messages wait in memory instead of raising `OverloadedError`.
+        `idle_timeout_s` after the client stops keeping it alive. Under overload, excess messages
+        wait in memory. With `sheds_load`, which is for independent calls, they raise
+        `OverloadedError`, and later ones run without them.
 
         Returning to a session fences the process that had it, unless that has made only calls with
         idempotency keys. Without `takes_over`, this process is the one limited to such calls.

@@ -91,6 +91,13 @@ class OverloadedError(RefusedError):
         )
 
 
+class PredecessorRefusedError(RefusedError):
+    """An earlier message to this target was refused, so this one was not saved either.
+
+    Neither were the later ones that were submitted before this was raised.
+    """
+
+
 class InvalidRequestError(RefusedError):
     """The request is invalid, for example because it uses a released reference."""
 

@@ -33,7 +33,7 @@ class Reference:
 
     def start_call(self, method: str, /, **arguments: object) -> Pending:
         """Submits a call without waiting. Calls to one component are delivered in this order."""
-        return self.session._submit_message(self, method, arguments, is_pipelined=True)
+        return self.session._submit_message(self, method, arguments)
 
     def call_with_key(self, idempotency_key: str, method: str, /, **arguments: object) -> Any:
         """Like `call`, but returns the stored outcome if the session has used the key before."""

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from typing import Self
 
 from vatwork import _codec
+from vatwork._chains import Chain
 from vatwork._dispatcher import (
     SESSION_ENDING_ERRORS,
     LaneKey,
@@ -26,7 +27,6 @@ from vatwork.pending import Pending, Steps
 from vatwork.reference import Reference
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
 from vatwork.v1.session_pb2 import (
-    TARGET_OVERLOAD_REPORT,
     AllocatedId,
     DiscardResults,
     KeyCheck,
@@ -71,6 +71,7 @@ class Session:
         # The last command of the session's lane, and of each order group since then.
         self._session_sequence = 0
         self._group_sequences: dict[int, int] = {}
+        self._chains: dict[int, Chain] = {}
         # The commands whose result has arrived and is not known to be discarded.
         self._answered_sequences: set[int] = set()
         self._unanswered_sequences: dict[int, Submission] = {}
@@ -236,7 +237,6 @@ class Session:
         arguments: Mapping[str, object],
         *,
         is_one_way: bool = False,
-        is_pipelined: bool = False,
         idempotency_key: str | None = None,
     ) -> Pending:
         self._driver.check_process()
@@ -249,9 +249,6 @@ class Session:
         command = request.session.submit
         invocation = command.send if is_one_way else command.call
         request.session.needs_receipt = is_one_way
-        if is_pipelined:
-            # The application makes its next call before it could see a refusal of this one.
-            request.session.target_overload = TARGET_OVERLOAD_REPORT
         invocation.target.CopyFrom(target._to_name(self))
         invocation.method = method
         body_bytes = _codec.encode_value(self, arguments, invocation.arguments)
@@ -259,7 +256,9 @@ class Session:
         is_session_ordered = order_group == 0 and idempotency_key is None
         lane = SpecialLane.SESSION if is_session_ordered else order_group
         permit = window.issue_permit(now, body_bytes)
-        return self._submit_request(request, lane, idempotency_key, permit)
+        is_chained = idempotency_key is None and not window.sheds_load
+        chain = self._chains.setdefault(order_group, Chain()) if is_chained else None
+        return self._submit_request(request, lane, idempotency_key, permit, chain)
 
     def _submit_keyed_call(
         self, target: Reference, idempotency_key: str, method: str, arguments: Mapping[str, object]
@@ -273,13 +272,15 @@ class Session:
 
     def _submit_command(self, command: Submit, lane: LaneKey = 0) -> Pending:
         request = Request(session=SessionRequest(submit=command))
-        return self._submit_request(request, lane, None, None)
+        return self._submit_request(request, lane, None, None, None)
 
-    def _number_command(self, submission: Submission) -> None:
+    def _number_command(self, submission: Submission, refused_start: int) -> None:
         operation, lane = submission.request.session, submission.lane
         operation.submit.id.sequence = sequence = self._next_sequence
         self._next_sequence += 1
         self._unanswered_sequences[sequence] = submission
+        if submission.chain:
+            operation.chain_start = submission.chain.add_message(sequence, refused_start)
         if lane is SpecialLane.SESSION:
             self._session_sequence, self._group_sequences = sequence, {}
         elif isinstance(lane, int):
@@ -289,7 +290,12 @@ class Session:
             operation.predecessor = 0
 
     def _submit_request(
-        self, request: Request, lane: LaneKey, idempotency_key: str | None, permit: Permit | None
+        self,
+        request: Request,
+        lane: LaneKey,
+        idempotency_key: str | None,
+        permit: Permit | None,
+        chain: Chain | None,
     ) -> Pending:
         operation = request.session
         operation.session.CopyFrom(self._id)
@@ -302,6 +308,7 @@ class Session:
             queue_key=self._queue_key,
             lane=lane,
             permit=permit,
+            chain=chain,
             save_status=self._save_status,
             trace=trace,
         )
@@ -312,7 +319,8 @@ class Session:
         # Processes that make only keyed calls can share the session.
         operation.process = self._process if self._has_numbered_commands else 0
         if idempotency_key is None:
-            submission.on_enqueue = lambda: self._number_command(submission)
+            refused_start = chain.refused_start if chain else 0
+            submission.on_enqueue = lambda: self._number_command(submission, refused_start)
             submission.on_answer = lambda: self._record_answer(command_id.sequence)
         else:
             command_id.key, operation.key_deadline = idempotency_key, self._key_deadline

@@ -4,7 +4,7 @@ use vatwork_types::{
     ProcessId, SessionId, ShardId,
     control::ControlRequest,
     request::{RequestBody, ShardRequest},
-    session::{OpenOptions, RequestOptions, TargetOverload},
+    session::{OpenOptions, RequestOptions},
 };
 
 use super::{
@@ -119,12 +119,8 @@ fn encode_session_request(
                 other_shards: check.other_shards.iter().map(|shard| shard.0).collect(),
             })
         }),
-        target_overload: match options.target_overload {
-            TargetOverload::Shed => proto::TargetOverload::Unspecified,
-            TargetOverload::Report => proto::TargetOverload::Report,
-            TargetOverload::Admit => proto::TargetOverload::Admit,
-        }
-        .into(),
+        chain_start: options.chain_start,
+        target_overload: 0,
     })
 }
 

@@ -147,6 +147,7 @@ impl From<RequestError> for Kind {
             RequestError::LoadShed { retry_after_ms, .. } => {
                 Self::LoadShedRetryAfterMs(retry_after_ms)
             }
+            RequestError::PredecessorRefused => Self::PredecessorRefused(Empty {}),
             RequestError::Invalid { message } => Self::Invalid(message),
             RequestError::NotFound { message } => Self::NotFound(message),
             RequestError::Conflict { message } | RequestError::ShardLost { message } => {
@@ -183,6 +184,7 @@ fn decode_refusal(kind: Kind, is_outcome_unknown: bool, overload: Overload) -> R
         Kind::LoadShedRetryAfterMs(retry_after_ms) => {
             RequestError::LoadShed { retry_after_ms, overload }
         }
+        Kind::PredecessorRefused(_) => RequestError::PredecessorRefused,
         Kind::Invalid(message) => RequestError::Invalid { message },
         Kind::NotFound(message) => RequestError::NotFound { message },
         Kind::Conflict(message) if is_outcome_unknown => RequestError::ShardLost { message },

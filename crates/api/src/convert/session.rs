@@ -3,7 +3,7 @@
 use vatwork_abi::{LocalName, Value};
 use vatwork_types::{
     ProcessId, ShardId, TraceId,
-    session::{Capability, Command, CommandId, RequestOptions, SessionOperation, TargetOverload},
+    session::{Capability, Command, CommandId, RequestOptions, SessionOperation},
 };
 
 use super::{
@@ -51,11 +51,6 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
     type Error = MalformedMessage;
 
     fn try_from(request: proto::SessionRequest) -> Result<Self> {
-        let target_overload = match request.target_overload() {
-            proto::TargetOverload::Unspecified => TargetOverload::Shed,
-            proto::TargetOverload::Report => TargetOverload::Report,
-            proto::TargetOverload::Admit => TargetOverload::Admit,
-        };
         let session = require_field(request.session, "SessionRequest.session")?.into();
         let operation = match require_field(request.operation, "SessionRequest.operation")? {
             Operation::ImportName(name) => return Ok(Self::ImportName { session, name }),
@@ -92,7 +87,7 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             reads_ended_keys: false,
             cancels_watch: false,
             request_age_us: 0,
-            target_overload,
+            chain_start: request.chain_start,
             fingerprint: request.fingerprint,
             has_automatic_cleanup: request.has_automatic_cleanup,
             submission_time_us: request.submission_time_us,

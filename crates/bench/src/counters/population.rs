@@ -67,7 +67,7 @@ pub struct Population {
 
 impl Population {
     pub async fn connect(context: &Context, workload_name: &'static str) -> Result<Self> {
-        let options = SessionOptions { sheds_load: false, ..SessionOptions::default() };
+        let options = SessionOptions::default();
         Ok(Self {
             context: context.clone(),
             operator: Operator::new(&context.client),

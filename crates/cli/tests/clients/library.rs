@@ -100,9 +100,12 @@ async fn overload_delays_calls_without_losing_or_reordering_them() {
 }
 
 #[tokio::test]
-async fn excess_calls_are_refused_by_default_and_only_the_others_run_in_order() {
+async fn shed_calls_are_refused_and_only_the_others_run_in_order() {
     let cluster = TestCluster::start(1);
-    let (_client, counter) = deploy_component(&cluster, "counter_v1").await;
+    let (client, counter) = deploy_component(&cluster, "counter_v1").await;
+    let shard = Some(counter.get_session().get_id().shard);
+    let options = SessionOptions { shard, sheds_load: true, ..Default::default() };
+    let counter = client.open_session(options).await.unwrap().import_name("target").await.unwrap();
     cluster.run("suspend target");
     let submit_call = |_| counter.call::<u64>("increment", &json!({"amount": 1}));
     let mut saved_calls = Vec::new();

@@ -35,7 +35,7 @@ pub struct Operator {
 
 impl Operator {
     pub fn new(client: &Client) -> Self {
-        let options = SessionOptions { sheds_load: false, ..SessionOptions::default() };
+        let options = SessionOptions::default();
         let pool = SessionPool::with_options(client, options);
         Self { client: client.clone(), pool, spawners: Arc::new(Cache::new()) }
     }

@@ -100,6 +100,10 @@ impl Windows {
         Self { sheds_load, client_bytes, table: Mutex::default() }
     }
 
+    pub fn sheds_load(&self) -> bool {
+        self.sheds_load
+    }
+
     fn get_window(&self, now: Instant, key: WindowKey) -> Arc<Window> {
         let WindowTable { windows, retained_count } = &mut *self.table.lock();
         if windows.len() > (2 * *retained_count).max(MIN_PRUNED_WINDOW_COUNT) {

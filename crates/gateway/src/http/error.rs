@@ -82,6 +82,7 @@ impl From<RequestError> for ApiError {
             }
             RequestError::Conflict { .. }
             | RequestError::OutOfSequence { .. }
+            | RequestError::PredecessorRefused
             | RequestError::ShardLost { .. }
             | RequestError::SessionFenced { .. } => (StatusCode::CONFLICT, "conflict"),
         };

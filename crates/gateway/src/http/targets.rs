@@ -172,7 +172,8 @@ async fn import_root(
     cell: &Arc<SessionCell>,
     component: ComponentId,
 ) -> Result<Reference> {
-    let options = SessionOptions { shard: Some(component.shard), ..Default::default() };
+    let options =
+        SessionOptions { shard: Some(component.shard), sheds_load: true, ..Default::default() };
     let (mut guard, client) = (cell.clone().lock_owned().await, client.clone());
     // The open outlives a caller that disconnects, so later callers must wait for the same one.
     let task = tokio::spawn(async move {
@@ -224,7 +225,7 @@ pub(super) async fn join_keyed_session(client: &Client, component: ComponentId) 
         key: Some(format_sessionless_key(component)),
         idle_timeout: KEY_RETENTION,
         cleanup: Cleanup::Manual,
-        ..Default::default()
+        sheds_load: true,
     };
     client.join_session(options).await
 }

@@ -227,6 +227,12 @@ impl Kernel {
             (result, false)
         };
         self.store.add_cost(fuel_used.min(self.config.execution_limits.slice_fuel) / FUEL_PER_NS);
+        let result = result.map(|abort| match delivery.purpose {
+            Purpose::Event => self
+                .refuse_large_result(&delivery.transaction, abort.as_ref(), delivery.lane)
+                .or(abort),
+            _ => abort,
+        });
         if matches!((&result, &delivery.purpose), (Ok(None), Purpose::Event)) {
             if !self.admit_transaction(&delivery.transaction, delivery.lane) {
                 return;

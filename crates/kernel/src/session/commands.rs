@@ -13,12 +13,12 @@ use vatwork_types::{
     TraceId,
     overload::{Cause, Overload},
     request::{Principal, RequestError},
-    session::{Command, CommandId, RequestOptions, TargetOverload},
+    session::{Command, CommandId, RequestOptions},
 };
 
 use self::fingerprint::is_same_command;
 use super::{
-    RequestContext, claims::find_repeatable_key, create_invalid_error, quota::QuotaVerdict,
+    RequestContext, claims::find_repeatable_key, create_invalid_error, gaps::ChainedMessage,
     results::create_stale_target_error,
 };
 use crate::{
@@ -107,6 +107,8 @@ impl Kernel {
         {
             return Err(create_stale_target_error());
         }
+        let chained = ChainedMessage::from_command(session, options, &id, &command);
+        chained.map_or(Ok(()), |message| self.check_chain(message, options.predecessor))?;
         self.discard_earlier_refusal(session, &id, fingerprint);
         self.check_key_expiry(session, &id, fingerprint, options)?;
         if self.is_resend(session, &id, options.predecessor, fingerprint)? {
@@ -123,9 +125,11 @@ impl Kernel {
                 .and_then(|action| action.check_authority(principal).map(|()| action))
                 .unwrap_or_else(|message| Action::Refuse(CommandState::Invalid(message))),
         };
-        let action = self.apply_quotas(session, &id, action)?;
-        let action =
-            self.apply_admission(context, session, &id, options.target_overload, action)?;
+        let action = self.apply_quotas(session, &id, chained, action)?;
+        let action = self.apply_admission(context, session, &id, action)?;
+        if let (Some(message), Action::Refuse(_)) = (chained, &action) {
+            self.record_gap(message);
+        }
         if let Some((key, message)) = key.zip(action.get_message()) {
             self.claim_message_key(message, key, options.submission_time_us)?;
         }
@@ -206,12 +210,13 @@ impl Kernel {
         }
     }
 
-    /// After a refusal that is not stored, another attempt of a keyed command can still run. That of
-    /// a numbered command gets `NoStoredResult`, as after a discard.
+    /// The quota's refusal is not stored, or it would add to the usage. So another attempt of a keyed command can still
+    /// run. That of a numbered command is answered by its chain's gap, or else as after a discard.
     fn apply_quotas(
         &mut self,
         session: HolderId,
         id: &CommandId,
+        chained: Option<ChainedMessage>,
         mut action: Action,
     ) -> Result<Action, RequestError> {
         let is_keyed = matches!(id, CommandId::Key(_));
@@ -232,13 +237,13 @@ impl Kernel {
                 Cause::SessionStorage,
             )));
         }
-        match self.judge_command(session, id) {
-            QuotaVerdict::Admit => Ok(action),
-            QuotaVerdict::RefuseUnstored(message) => {
+        match self.check_command_quota(session) {
+            Ok(()) => Ok(action),
+            Err(message) => {
                 self.consume_command_id(session, id);
+                chained.into_iter().for_each(|message| self.record_gap(message));
                 Err(create_invalid_error(message))
             }
-            QuotaVerdict::Refuse(message) => Ok(Action::Refuse(CommandState::Invalid(message))),
         }
     }
 
@@ -254,7 +259,6 @@ impl Kernel {
         RequestContext { principal, ingress_delay, .. }: RequestContext,
         session: HolderId,
         id: &CommandId,
-        target_overload: TargetOverload,
         action: Action,
     ) -> Result<Action, RequestError> {
         let &Session { result_count, sheds_load, .. } = self.get_session(session);
@@ -263,22 +267,15 @@ impl Kernel {
             return Err(STORAGE_REFUSAL);
         }
         let verdict = match action.get_message() {
-            Some(message) => {
-                let limits_delay = sheds_load && target_overload != TargetOverload::Admit;
-                self.decide_admission(message, ingress_delay, limits_delay)
-            }
+            Some(message) => self.decide_admission(message, ingress_delay, sheds_load),
             None if matches!(action, Action::Watch(_)) && self.is_disk_exhausted() => {
                 Verdict::Refuse(Refusal::from_cause(Cause::DiskSpace))
             }
             None => Verdict::Admit,
         };
-        // Only that queue is sure to drain, and a resent message delays the later ones to its target.
-        let is_resent = |refusal: Refusal| {
-            target_overload != TargetOverload::Shed && refusal.overload.cause == Cause::TargetQueue
-        };
         match verdict {
             Verdict::Admit => Ok(action),
-            Verdict::Refuse(refusal) if is_numbered && sheds_load && !is_resent(refusal) => {
+            Verdict::Refuse(refusal) if is_numbered && sheds_load => {
                 self.statistics.count_refusal(refusal.overload.cause);
                 Ok(Action::Refuse(CommandState::Overloaded(refusal.get_overload_for(principal))))
             }

@@ -6,6 +6,7 @@ pub mod closing;
 mod commands;
 pub mod expired_keys;
 mod fencing;
+pub mod gaps;
 mod lifecycle;
 mod listing;
 mod old_names;

@@ -1,33 +1,31 @@
 //! Charges each session, and the client that opened it, for what it stores or makes others store.
 //! See `journal/design/session-quotas.md`.
 //!
+//! Invariant: the outcome of a call that has committed is stored. A quota acts only before the commit: it refuses a new
+//! command, rolls back a call's first delivery, or delays a delivery.
+//!
 //! A session's usage is computed from counts that its rows keep anyway. Only a large result adds a
 //! write, and the client's account follows the usage in steps of [`ACCOUNT_STEP_BYTES`].
 
+use vatwork_abi::Rejection;
 use vatwork_types::{ClientId, session::CommandId};
 
 use crate::{
     Kernel,
-    identity::HolderId,
+    delivery::routing::create_failure,
+    identity::{HolderId, Identity, PromiseId, Sender},
+    promises::get_outcome_bytes,
     quota::{IMPORT_BYTES, RESULT_BYTES, get_excess_result_bytes},
     storage::{
-        rows::{ClientAccount, CommandResult, Garbage, SessionDetails, Subscription},
+        rows::{ClientAccount, CommandResult, Event, Garbage, Lane, SessionDetails},
         schema::{ClientAccountKey, SessionDetailsKey, SessionKey, UsageKey},
     },
-    transaction::check_limit,
+    transaction::{Transaction, check_limit},
 };
 
 /// The charge for a session's own rows, apart from the three copies of its key.
 const SESSION_BYTES: u64 = 1024;
 const ACCOUNT_STEP_BYTES: u64 = 16 << 10;
-/// The multiple of a client's quota up to which the outcomes of its pending calls are stored even if
-/// a disk is short of space.
-const OUTCOME_LIMIT_FACTOR: u64 = 2;
-/// The same for the refusals of its numbered commands.
-const REFUSAL_LIMIT_FACTOR: u64 = 3;
-
-/// However full the disks are, they lower no client's quota below this.
-const MIN_DISK_QUOTA_BYTES: u64 = 16 << 30;
 
 /// In bytes.
 #[derive(Clone, Copy, Default)]
@@ -35,19 +33,6 @@ pub struct SessionUsage {
     pub total: u64,
     /// The total of all of the client's sessions in this shard.
     pub client_total: u64,
-}
-
-pub enum QuotaVerdict {
-    Admit,
-    Refuse(String),
-    /// The refusal itself must not be stored.
-    RefuseUnstored(String),
-}
-
-/// Like a component, a client can fill a part of the space that remains, so its keys limit its call
-/// rate only where the disks would.
-fn compute_client_quota(configured_bytes: u64, disk_quota_bytes: u64) -> u64 {
-    configured_bytes.min(disk_quota_bytes.max(MIN_DISK_QUOTA_BYTES))
 }
 
 impl Kernel {
@@ -58,7 +43,7 @@ impl Kernel {
     }
 
     fn get_client_quota(&self) -> u64 {
-        compute_client_quota(self.config.client_quota_bytes, self.get_majority_disk_quota())
+        self.config.client_quota_bytes.min(self.disk_limits.get_client_quota())
     }
 
     fn check_client_quota(&self, client_bytes: u64) -> Result<(), String> {
@@ -85,41 +70,63 @@ impl Kernel {
         }
     }
 
-    /// Decides about a new command that can make the session grow.
-    pub(super) fn judge_command(&mut self, session: HolderId, id: &CommandId) -> QuotaVerdict {
+    /// For a new command that can make the session grow.
+    pub(super) fn check_command_quota(&mut self, session: HolderId) -> Result<(), String> {
         let client = self.get_session_details(session).client;
         if self.get_account(client).byte_count <= self.get_client_quota() {
-            return QuotaVerdict::Admit;
-        }
-        let client_bytes = self.update_account(session).client_total;
-        // Stored refusals of keys would keep the client above its quota.
-        let can_store_refusal = matches!(id, CommandId::Sequence(_))
-            && client_bytes / REFUSAL_LIMIT_FACTOR <= self.get_client_quota();
-        match self.check_client_quota(client_bytes) {
-            Ok(()) => QuotaVerdict::Admit,
-            Err(message) if can_store_refusal => QuotaVerdict::Refuse(message),
-            Err(message) => QuotaVerdict::RefuseUnstored(message),
-        }
-    }
-
-    /// Whether a pending command can store an outcome of `outcome_bytes`. A watch can be repeated
-    /// later, but a call has had its effect, so its outcome is stored above the quota too, until the
-    /// client stores as much as is still available on the fullest disk. Unlike a delivery, an outcome
-    /// cannot wait for the disks of a minority.
-    pub(super) fn check_outcome_quota(
-        &mut self,
-        session: HolderId,
-        outcome_bytes: u64,
-        subscription: Subscription,
-    ) -> Result<(), String> {
-        if outcome_bytes <= RESULT_BYTES {
             return Ok(());
         }
-        let usage = self.update_account(session);
-        match self.is_call(subscription) {
-            true if usage.client_total <= self.disk_limits.get_min_available_bytes() => Ok(()),
-            true if usage.client_total / OUTCOME_LIMIT_FACTOR <= self.get_client_quota() => Ok(()),
-            _ => self.check_client_quota(usage.client_total).and(self.check_session_quota(session)),
+        let client_bytes = self.update_account(session).client_total;
+        self.check_client_quota(client_bytes)
+    }
+
+    /// For a pending watch that is about to store its outcome. It can be repeated later.
+    pub(super) fn check_watch_quota(&mut self, session: HolderId) -> Result<(), String> {
+        let client_bytes = self.update_account(session).client_total;
+        self.check_client_quota(client_bytes).and(self.check_session_quota(session))
+    }
+
+    /// Returns the rejection that rolls back the delivery of the head of `lane`, if that answers a session of this
+    /// shard with more than its client can store. `abort` is the delivery's own rejection. Only a call's first
+    /// delivery can be refused, because a later one may have to complete what an earlier one has committed.
+    pub(crate) fn refuse_large_result(
+        &mut self,
+        transaction: &Transaction,
+        abort: Option<&Rejection<Identity>>,
+        lane: Lane,
+    ) -> Option<Rejection<Identity>> {
+        let (promise, result_bytes) = match abort {
+            Some(rejection) => (None, get_outcome_bytes(&Err(rejection.clone()))),
+            None => (transaction.iter_resolutions())
+                .map(|(resolver, outcome)| (Some(resolver.promise), get_outcome_bytes(outcome)))
+                .max_by_key(|(_, result_bytes)| *result_bytes)?,
+        };
+        if result_bytes as u64 <= RESULT_BYTES {
+            return None;
+        }
+        let Event::Message(message) = self.store.peek_event(transaction.get_holder(), lane) else {
+            return None;
+        };
+        let (sender, reply) = (message.sender, message.reply?);
+        let session = self.find_local_sender(sender).filter(|holder| holder.is_session)?;
+        self.store
+            .get(SessionKey(session))
+            .filter(|_| promise.is_none_or(|id| id == reply.promise))?;
+        let client_bytes = self.update_account(session).client_total + result_bytes as u64;
+        let cause = self.check_client_quota(client_bytes).err()?;
+        Some(create_failure(&format!(
+            "the call was rolled back, since with its result_bytes={result_bytes} {cause}"
+        )))
+    }
+
+    /// The outcome of `promise` is stored at any usage, because its call has committed. If the client's outcomes
+    /// could fill a disk, the deliveries that produce more of them wait.
+    pub(super) fn throttle_large_outcomes(&mut self, session: HolderId, promise: PromiseId) {
+        if self.update_account(session).client_total > self.disk_limits.get_outcome_limit()
+            && let Some(origin) = self.store.get_promise(promise).find_origin(promise)
+            && let Some(decider) = origin.decider
+        {
+            self.exhaust_result_credit(Sender::from_component(decider), self.get_sender(session));
         }
     }
 
@@ -216,18 +223,5 @@ impl Kernel {
                 self.store.delete(ClientAccountKey(details.client));
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn large_disk_holds_a_day_of_keys_at_full_rate_and_a_full_one_keeps_the_minimum() {
-        let day_of_keys_bytes = 15_000 * 86_400 * RESULT_BYTES;
-        assert!(compute_client_quota(u64::MAX, 1 << 40) > day_of_keys_bytes);
-        assert_eq!(compute_client_quota(u64::MAX, 0), MIN_DISK_QUOTA_BYTES);
-        assert_eq!(compute_client_quota(1 << 20, 1 << 40), 1 << 20);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use vatwork_abi::{LocalName, Outcome, Reason, Rejection};
+use vatwork_abi::{LocalName, Outcome};
 use vatwork_types::{
     overload::{Cause, Overload},
     request::{ReplyAddress, RequestError, Response},
@@ -12,10 +12,9 @@ use vatwork_types::{
 use super::create_invalid_error;
 use crate::{
     Kernel,
-    delivery::routing::create_failure,
     identity::{HolderId, Identity, PromiseId, map_outcome},
     promises::get_outcome_bytes,
-    quota::get_outcome_size,
+    quota::{RESULT_BYTES, get_outcome_size},
     references::bodies::{ResultSlot, iter_outcome_bodies},
     storage::{
         KeyRange,
@@ -262,7 +261,7 @@ impl Kernel {
             unreachable!("only a pending command is subscribed");
         };
         self.charge_result(session, &id, &result, -1);
-        let (state, unstored_response) = self.translate_outcome(session, &id, subscription);
+        let state = self.translate_outcome(session, &id, subscription);
         self.adjust_promise(promise, -1);
         if let Some(pending) = self.take_pending_reply(session, &id) {
             self.sessions.get_activity(session).last_request_us = self.get_service_time_us();
@@ -272,7 +271,6 @@ impl Kernel {
                 self.outputs[index] = None;
             }
             let response = match &state {
-                _ if let Some(response) = unstored_response => response,
                 CommandState::Settled(outcome) => Response::Settled(outcome.clone()),
                 CommandState::SettledWithBodies(outcome) => {
                     self.store.count_response(get_outcome_size(outcome) as usize);
@@ -288,43 +286,23 @@ impl Kernel {
         self.store_result(session, id, CommandResult { state, ..result });
     }
 
-    /// Copies a settled promise's outcome into the session. A watch above a quota is invalid. A call
-    /// that the disks cannot hold stores an unknown outcome, and returns the real one for waiting requests.
+    /// Copies a settled promise's outcome into the session. A watch above a quota is invalid.
     fn translate_outcome(
         &mut self,
         session: HolderId,
         id: &CommandId,
         subscription: Subscription,
-    ) -> (CommandState, Option<Response>) {
+    ) -> CommandState {
         let outcome = self.store.get_promise(subscription.promise).outcome.as_ref();
-        let outcome_bytes = outcome.map_or(0, get_outcome_bytes) as u64;
-        match self.check_outcome_quota(session, outcome_bytes, subscription) {
-            Ok(()) => {
-                let outcome = self.copy_outcome(subscription.promise);
-                (self.hold_outcome(session, id, outcome), None)
+        if outcome.map_or(0, get_outcome_bytes) as u64 > RESULT_BYTES {
+            if self.is_call(subscription) {
+                self.throttle_large_outcomes(session, subscription.promise);
+            } else if let Err(message) = self.check_watch_quota(session) {
+                return CommandState::Invalid(message);
             }
-            Err(message) if self.is_call(subscription) => {
-                let causes = vec![create_failure(&message).reason];
-                let rejection = Rejection { causes, ..Reason::ResolverDropped.into() };
-                let response = self.create_unstored_response(subscription.promise);
-                (self.hold_outcome(session, id, Err(rejection)), response)
-            }
-            Err(message) => (CommandState::Invalid(message), None),
         }
-    }
-
-    /// `None` if the outcome of `promise` has references, which the session would have to store.
-    fn create_unstored_response(&mut self, promise: PromiseId) -> Option<Response> {
-        let convert_slot = |slot| match slot {
-            Identity::Body(body) => Ok(ResultSlot::Body(body)),
-            _ => Err(()),
-        };
-        let outcome = match self.copy_outcome(promise) {
-            Ok(value) => Ok(value.try_map_slots(convert_slot).ok()?),
-            Err(rejection) => Err(rejection.try_map_slots(convert_slot).ok()?),
-        };
-        self.store.count_response(get_outcome_size(&outcome) as usize);
-        Some(self.create_inlined_response(outcome))
+        let outcome = self.copy_outcome(subscription.promise);
+        self.hold_outcome(session, id, outcome)
     }
 
     fn hold_outcome(

@@ -16,8 +16,8 @@ use crate::{
     flow_control::ingress::{Order, Route},
     identity::{HolderId, Identity},
     storage::{
-        KeyRange,
-        schema::{ResultKey, SequenceBitsKey, SessionDetailsKey, SessionKey},
+        Key, KeyRange,
+        schema::{GapKey, ResultKey, SequenceBitsKey, SessionDetailsKey, SessionKey},
     },
 };
 
@@ -108,16 +108,20 @@ impl Kernel {
         self.get_session_mut(session).next_sequence = next_sequence;
     }
 
-    /// Gives up on the commands that were overtaken. Their process can no longer send them.
+    /// Gives up on the commands that were overtaken, and forgets the chains. Their process can no longer send them.
     pub(super) fn close_sequence_gaps(&mut self, session: HolderId) {
+        self.delete_session_rows::<GapKey>(session);
         let end = self.get_sequence_end(session);
-        if self.get_session(session).next_sequence == end {
-            return;
+        if self.get_session(session).next_sequence != end {
+            self.get_session_mut(session).next_sequence = end;
+            self.delete_session_rows::<SequenceBitsKey>(session);
         }
-        self.get_session_mut(session).next_sequence = end;
-        let mut range = KeyRange::from_prefix::<SequenceBitsKey>(session);
+    }
+
+    fn delete_session_rows<K: Key>(&mut self, session: HolderId) {
+        let mut range = KeyRange::from_prefix::<K>(session);
         while !range.is_empty() {
-            for (key, _) in self.store.scan_page::<SequenceBitsKey>(&mut range, usize::MAX) {
+            for (key, _) in self.store.scan_page::<K>(&mut range, usize::MAX) {
                 self.store.delete(key);
             }
         }

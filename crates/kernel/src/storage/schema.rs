@@ -285,6 +285,8 @@ define_tables! {
     /// Of the 64 sequence numbers from `64 * index`, those that are admitted ahead of the session's
     /// `next_sequence`. Lower bits have no meaning.
     66 Lazy sequence_bits: SequenceBitsKey(session: HolderId, index: u64) => u64;
+    /// The latest chain of messages to an order group that a refusal has ended.
+    244 Lazy gaps: GapKey(session: HolderId, order_group: u32) => crate::session::gaps::Gap;
     /// Present until a session that was closed with idempotency keys holds nothing else.
     120 Lazy closing_sessions: ClosingSessionKey(session: HolderId)
         => crate::session::closing::ClosingSession;

@@ -362,6 +362,11 @@ impl Kernel {
         self.report_queue_size(requester, Sink::Starts, QueueSize::EXHAUSTED);
     }
 
+    /// The results that `decider` sends to `session` need disk space that this shard lacks.
+    pub(crate) fn exhaust_result_credit(&mut self, decider: Sender, session: Sender) {
+        self.report_queue_size(decider, Sink::Results(session), QueueSize::EXHAUSTED);
+    }
+
     fn report_queue_size(&mut self, sender: Sender, sink: Sink, size: QueueSize) {
         match self.find_local_sender(sender) {
             Some(holder) => self.receive_queue_size(holder, sink, size),

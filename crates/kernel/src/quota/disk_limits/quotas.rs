@@ -10,6 +10,9 @@ use crate::identity::HolderId;
 
 /// A single component can thus fill two thirds of the available space.
 const QUOTA_PER_AVAILABLE_BYTE: u64 = 2;
+/// A client's quota is this part of the fullest disk's available space, and at least that part of its reserve.
+const CLIENT_QUOTA_DIVISOR: u64 = 4;
+const MIN_CLIENT_QUOTA_DIVISOR: u64 = 8;
 /// The part of a minority's free space by which a component can exceed its quota after each wait.
 const GRANT_DIVISOR: u64 = 1024;
 const MIN_GRANT_BYTES: u64 = 64 << 10;
@@ -55,8 +58,15 @@ impl DiskLimits {
         self.median
     }
 
-    pub(crate) fn get_min_available_bytes(&self) -> u64 {
-        self.fullest.get_available_bytes()
+    /// No client can fill a replica's disk. One that another program has filled still leaves small clients their quota.
+    pub(crate) fn get_client_quota(&self) -> u64 {
+        let min_bytes = self.fullest.get_reserve_bytes() / MIN_CLIENT_QUOTA_DIVISOR;
+        min_bytes.max(self.fullest.get_available_bytes() / CLIENT_QUOTA_DIVISOR)
+    }
+
+    /// The usage of a client above which the deliveries that produce its large outcomes wait.
+    pub(crate) fn get_outcome_limit(&self) -> u64 {
+        self.get_client_quota().max(self.fullest.get_available_bytes())
     }
 
     pub(super) fn get_majority_quota(&self) -> u64 {
@@ -176,6 +186,13 @@ mod tests {
             (limits.get_local_quota(COMPONENT) - quota_bytes, spawn_count)
         });
         assert_eq!(outcomes, [(0, 100), (MIN_GRANT_BYTES, 50), (0, 0)]);
+    }
+
+    #[test]
+    fn client_quota_follows_the_fullest_disk_down_to_a_part_of_its_reserve() {
+        let quotas =
+            [0, 1].map(|full_disk_count| create_limits(full_disk_count).get_client_quota());
+        assert_eq!(quotas, [1023 << 28, 128 << 20]);
     }
 
     #[test]

@@ -1,11 +1,10 @@
 //! Overloads whose backlog is in many flow queues, each far below its credit, while inboxes are short.
 
-use vatwork_client::SessionOptions;
 use vatwork_kernel::KernelConfig;
 
 use super::{
     load::{Load, Pacing},
-    simulation::Simulation,
+    simulation::{Simulation, create_shedding_options},
 };
 
 const PATH_COUNT: u32 = 200;
@@ -20,7 +19,7 @@ async fn check_overload(frame_interval_ms: u64, get_shards: fn(u32) -> Vec<u32>)
         (1, get_shards(index).into_iter().map(|shard| simulation.spawn_worker(shard)).collect())
     };
     let sessions: Vec<_> = (0..PATH_COUNT).map(&mut spawn_path).collect();
-    let paths = simulation.import_roots(&SessionOptions::default(), sessions).await;
+    let paths = simulation.import_roots(&create_shedding_options(), sessions).await;
     let heads = paths.iter().map(|path| path[..1].to_vec()).filter(|_| get_shards(0)[0] == 1);
     let heads: Vec<_> = heads.collect();
     let rate = if heads.is_empty() { 0.0 } else { 100.0 };

@@ -1,6 +1,7 @@
 //! Admission as an application sees it: the Rust client against kernels, in simulated time.
 
 mod channels;
+mod gaps;
 mod load;
 mod overload;
 mod sequences;

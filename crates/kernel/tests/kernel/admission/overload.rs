@@ -7,7 +7,7 @@ use vatwork_types::{ComponentId, request::Principal, session::Command};
 
 use super::{
     load::{Load, Pacing},
-    simulation::Simulation,
+    simulation::{Simulation, create_shedding_options},
 };
 use crate::support::OPERATOR;
 
@@ -214,7 +214,7 @@ async fn light_caller_of_a_flooded_target_is_neither_refused_nor_delayed() {
         let Deployment { simulation, hubs, load, .. } = &mut deployment;
         let shard = if shape.relay_count == 0 { HUB_SHARD } else { HUB_SHARD + 1 };
         let paths =
-            simulation.import_roots(&SessionOptions::default(), [(shard, hubs.clone())]).await;
+            simulation.import_roots(&create_shedding_options(), [(shard, hubs.clone())]).await;
         let mut light = Load::new(paths, "add", CHEAP, Pacing::CallsPerSecond(20.0));
         load.pacing = Pacing::CallsPerSecond(3.0 * peak_rate);
         let interval = simulation.run_loads(&mut [load, &mut light], 4000).await;
@@ -229,7 +229,7 @@ async fn light_caller_of_a_flooded_target_is_neither_refused_nor_delayed() {
 async fn overload_of_skewed_targets_recovers_although_they_get_equal_shares() {
     let mut simulation = Simulation::new(1, 0).await;
     let targets: Vec<_> = (0..100).map(|_| simulation.spawn_worker(1)).collect();
-    let sessions = simulation.import_roots(&SessionOptions::default(), vec![(1, targets); 4]).await;
+    let sessions = simulation.import_roots(&create_shedding_options(), vec![(1, targets); 4]).await;
     let root = sessions[0][0].clone();
     let ranked_roots = sessions.into_iter().flat_map(|roots| (1..).zip(roots));
     let paths = ranked_roots.flat_map(|(rank, root)| vec![vec![root]; 200 / rank]).collect();

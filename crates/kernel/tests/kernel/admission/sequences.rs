@@ -157,7 +157,7 @@ async fn calls_to_each_target_run_once_in_order_under_losses_and_failovers() {
 async fn dropped_reference_is_not_released_ahead_of_its_waiting_calls_and_delays_no_import() {
     let mut simulation = Simulation::new(1, 0).await;
     let [worker, neighbor] = [(); 2].map(|()| simulation.spawn_worker(1));
-    let options = SessionOptions { sheds_load: false, ..SessionOptions::default() };
+    let options = SessionOptions::default();
     let root = simulation.import_roots(&options, [(1, vec![worker])]).await.remove(0).remove(0);
     let session = root.get_session().clone();
     let arguments: ([(); 0], u64) = ([], 0);

@@ -332,3 +332,7 @@ impl Simulation {
         is_lost
     }
 }
+
+pub fn create_shedding_options() -> SessionOptions {
+    SessionOptions { sheds_load: true, ..SessionOptions::default() }
+}

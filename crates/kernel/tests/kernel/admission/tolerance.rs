@@ -1,11 +1,10 @@
 //! Delays that are no overload, and so refuse nothing.
 
 use vatwork_abi::{Event, services::*};
-use vatwork_client::SessionOptions;
 
 use super::{
     load::{Load, Pacing},
-    simulation::Simulation,
+    simulation::{Simulation, create_shedding_options},
 };
 use crate::support::*;
 
@@ -14,7 +13,7 @@ async fn deploy_slow_worker() -> (Simulation, [Load; 2]) {
     let mut simulation = Simulation::new(2, 0).await;
     let [worker, relay] = [1, 2].map(|shard| simulation.spawn_worker(shard));
     let sessions = [(1, vec![worker]), (2, vec![relay, worker])];
-    let mut paths = simulation.import_roots(&SessionOptions::default(), sessions).await.into_iter();
+    let mut paths = simulation.import_roots(&create_shedding_options(), sessions).await.into_iter();
     let loads = ["work", "forward"].map(|method| {
         Load::new(vec![paths.next().unwrap()], method, 1, Pacing::CallsPerSecond(300.0))
     });
@@ -98,7 +97,7 @@ async fn retries_after_an_upgrade_refuse_no_call_to_the_hub_the_waiters_or_their
     let mut targets: Vec<_> = roots.map(|root| cluster.identify_owner(root)).collect();
     targets.push(simulation.spawn_worker(1));
     let sessions = [1, 2].map(|shard| (shard, targets.clone()));
-    let roots = simulation.import_roots(&SessionOptions::default(), sessions).await;
+    let roots = simulation.import_roots(&create_shedding_options(), sessions).await;
     let paths = roots.into_iter().flatten().map(|root| vec![root]).collect();
     let mut load = Load::new(paths, "add", 0, Pacing::CallsPerSecond(4000.0));
 
@@ -119,7 +118,7 @@ async fn first_call_of_a_batch_is_delivered_although_its_target_is_overloaded() 
     let mut simulation = Simulation::new(1, 0).await;
     let worker = simulation.spawn_worker(1);
     let sessions = vec![(1, vec![worker]); 2];
-    let mut paths = simulation.import_roots(&SessionOptions::default(), sessions).await.into_iter();
+    let mut paths = simulation.import_roots(&create_shedding_options(), sessions).await.into_iter();
     let [mut flood, mut batches] = [Pacing::CallsPerSecond(3000.0), Pacing::Concurrency(0)]
         .map(|pacing| Load::new(vec![paths.next().unwrap()], "work", 1, pacing));
     simulation.run_loads(&mut [&mut flood], 2000).await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatwork_abi::{LocalName, Reason};
+use vatwork_abi::{Completion, Event, LocalName, Reason, ReplyMode, Syscall};
 use vatwork_kernel::KernelConfig;
 
 use super::*;
@@ -137,24 +137,7 @@ fn outcomes_of_saved_calls_are_stored_far_past_the_quota() {
 }
 
 #[test]
-fn pending_calls_cannot_settle_far_past_the_quota_in_the_reserve_of_the_disks() {
-    let (mut client, responses) = settle_large_calls(create_full_disk());
-    assert!(is_fulfilled(&responses[0]));
-    let Response::Settled(Err(rejection)) = &responses[29] else { panic!("it was stored") };
-    assert_eq!(rejection.reason, Reason::ResolverDropped);
-    assert!(sum_bytes(&mut client) < 3 * QUOTA_BYTES);
-}
-
-// known issue: Lost data and wrong answers
-// trigger: A client passes twice its quota with calls pending, and stores more than the available
-//   space of one of the shard's disks
-// effect: Further outcomes above 256 bytes are [not
-//   stored](journal/bugs/outcomes-above-the-quota.md). A repeat, a caller that was disconnected, or
-//   one whose result has references gets `ResolverDropped`, which means unknown.
-// avoid: Act on `VatworkDiskFilling`.
-#[test]
-#[should_panic(expected = "an outcome was dropped")]
-fn expected_failure_of_outcomes_far_past_the_quota_on_full_disks() {
+fn outcomes_far_past_the_quota_are_stored_on_full_disks() {
     let (_, responses) = settle_large_calls(create_full_disk());
     assert!(responses.iter().all(is_fulfilled), "an outcome was dropped");
 }
@@ -191,34 +174,116 @@ fn settle_numbered_calls(spaces: Vec<DiskSpace>) -> (Client, (Process, Command),
 }
 
 #[test]
-fn waiting_numbered_call_far_past_the_quota_gets_an_unknown_outcome_if_a_disk_is_full() {
-    let spaces = vec![create_full_disk(), DiskSpace::default(), DiskSpace::default()];
-    let (mut client, _, responses) = settle_numbered_calls(spaces);
-    assert!(is_fulfilled(&responses[0]));
-    let Response::Settled(Err(rejection)) = &responses[29] else { panic!("it was stored") };
-    assert_eq!(rejection.reason, Reason::ResolverDropped);
-    assert!(sum_bytes(&mut client) < 3 * QUOTA_BYTES);
+fn call_whose_result_would_exceed_the_quota_is_rolled_back_with_a_definite_rejection() {
+    for spaces in [
+        vec![DiskSpace::default()],
+        vec![create_full_disk(), DiskSpace::default(), DiskSpace::default()],
+    ] {
+        let (mut client, _, responses) = settle_numbered_calls(spaces);
+        assert!(sum_bytes(&mut client) < 2 * QUOTA_BYTES, "the outcomes exceed 2 quotas");
+        let (results, refusals): (Vec<_>, Vec<_>) = responses.into_iter().partition(is_fulfilled);
+        assert!(!results.is_empty() && refusals.len() > 20);
+        for response in refusals {
+            let Response::Settled(Err(rejection)) = response else { panic!("{response:?}") };
+            let Reason::Failed { error } = &rejection.reason else { panic!("{rejection:?}") };
+            assert!(from_value::<String>(error).contains("client_quota_bytes=1048576"));
+            assert!(!rejection.is_outcome_unknown());
+        }
+    }
 }
 
-// known issue: Lost data and wrong answers
-// trigger: A client has many calls pending whose results are large
-// effect: Their outcomes can [exceed `client_quota_mib`](journal/bugs/outcomes-above-the-quota.md)
-//   by far, and take half of a disk's available space in each shard.
-// avoid: Discard results, or run `session close --discard-keys`.
+/// Calls with results of 100 KB, of which 12 MB would fill the fullest disk of the session's shard.
 #[test]
-#[should_panic(expected = "the outcomes exceed 3 quotas")]
-fn expected_failure_of_quota_bounding_the_outcomes_of_pending_calls() {
-    let (mut client, ..) = settle_numbered_calls(vec![DiskSpace::default()]);
-    assert!(sum_bytes(&mut client) < 3 * QUOTA_BYTES, "the outcomes exceed 3 quotas");
+fn every_committed_call_can_be_fetched_and_its_outcomes_fill_no_disk() {
+    const CALL_COUNT: u64 = 300;
+    let small_disk = DiskSpace::new(16 << 20, 16 << 20);
+    // The result is direct in the session's shard or another, or comes through a tail call.
+    for (shard, tail_call_count) in [(1, 0), (2, 0), (1, 1), (2, 1)] {
+        println!("shard={shard} tail_call_count={tail_call_count}");
+        let mut client = Client::new(2);
+        let module =
+            client.engine.register_module(create_manifest(&["count", "get"], &[], 1), run_counter);
+        let service: Spawned = from_value(&client.try_spawn(shard, module, ()).unwrap());
+        let component = client.identify_owner(service.root);
+        let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 1);
+        let call =
+            create_call(process.import_root(&mut client, component), "count", tail_call_count);
+        client.call_method::<()>(service.admin, SUSPEND, ());
+        let sequences = process.next_sequence..process.next_sequence + CALL_COUNT;
+        sequences.clone().for_each(|_| _ = process.send_command(&mut client, None, call.clone()));
+        client.run_for(Duration::from_secs(1));
+        client.get_shard(1).kernel.set_disk_spaces(vec![
+            small_disk,
+            DiskSpace::default(),
+            DiskSpace::default(),
+        ]);
+        client.call_method::<()>(service.admin, RESUME, ());
+        client.run_for(Duration::from_secs(4));
+        let byte_count = sum_bytes(&mut client);
+        assert!(byte_count < small_disk.get_free_bytes(), "byte_count={byte_count}");
+
+        // The new leader has space again.
+        client.restart_leader(1);
+        let mut counts = Vec::new();
+        for sequence in sequences {
+            match process
+                .run_operation(&mut client, SessionOperation::Fetch(CommandId::Sequence(sequence)))
+            {
+                Response::Settled(Ok(value)) => counts.push(from_value::<(u64, String)>(&value).0),
+                Response::Settled(Err(rejection)) if (shard, tail_call_count) == (1, 0) => {
+                    assert!(!rejection.is_outcome_unknown(), "{rejection:?}");
+                }
+                response => panic!("response={response:?}"),
+            }
+        }
+        assert_eq!(counts, Vec::from_iter(1..=client.call_method::<u64>(service.root, "get", ())));
+        client.run_until_idle();
+        client.audit_state();
+    }
+}
+
+/// `count` makes as many tail calls as its argument says, then increments the root and returns it with padding.
+fn run_counter(guest: &mut Guest, event: Event) -> GuestResult {
+    let (object, mut count, mut result) = (guest.root, 0_u64, to_value(()));
+    if let Event::Message { method, record, arguments, .. } = event {
+        count = from_value(&record.value);
+        if method == "get" {
+            return Ok(Completion::Return(to_value(count)));
+        }
+        if let Some(remaining_count) = from_value::<u64>(&arguments).checked_sub(1) {
+            let reply = ReplyMode::Forward { resolver: guest.obtain_name(Syscall::TakeResolver)? };
+            guest.run_syscall(Syscall::Send {
+                target: object,
+                method,
+                arguments: to_value(remaining_count),
+                reply,
+            })?;
+            return Ok(Completion::Return(result));
+        }
+        count += 1;
+        result = to_value((count, "x".repeat(100_000)));
+    }
+    guest.run_syscall(Syscall::WriteObject { object, record: to_record(count) })?;
+    Ok(Completion::Return(result))
+}
+
+/// Stores small results from the target of `call` until a command is refused.
+fn exceed_quota(client: &mut Client, process: &mut Process, call: &Command) {
+    let small_call = create_call(Slot(call.get_target().unwrap()), "add", 0);
+    let mut responses = (0..1000).map(|_| process.run_command(client, None, small_call.clone()));
+    assert_invalid(
+        responses.find(|response| !is_fulfilled(response)).unwrap(),
+        "client_quota_bytes",
+    );
 }
 
 #[test]
-fn numbered_commands_far_past_the_quota_are_refused_without_growth() {
+fn numbered_commands_past_the_quota_are_refused_without_growth() {
     let (mut client, (mut process, call), responses) =
         settle_numbered_calls(vec![DiskSpace::default()]);
-    assert!(responses.iter().all(is_fulfilled), "an outcome was dropped");
+    exceed_quota(&mut client, &mut process, &call);
     let byte_count = sum_bytes(&mut client);
-    assert!(byte_count > 5 * QUOTA_BYTES);
+    assert!(byte_count > QUOTA_BYTES);
     for _ in 0..100 {
         assert_invalid(process.run_command(&mut client, None, call.clone()), "client_quota_bytes");
     }
@@ -229,7 +294,7 @@ fn numbered_commands_far_past_the_quota_are_refused_without_growth() {
     process.run_operation(&mut client, SessionOperation::DiscardResults(ranges));
     let refused_sequence = process.next_sequence - 1;
     for response in responses {
-        let Response::Settled(Ok(value)) = response else { unreachable!() };
+        let Response::Settled(Ok(value)) = response else { continue };
         process.run_command(&mut client, None, Command::Release { names: value.slots });
     }
     client.run_until_idle();
@@ -241,30 +306,6 @@ fn numbered_commands_far_past_the_quota_are_refused_without_growth() {
     let response = process.run_command(&mut client, None, call);
     assert!(is_fulfilled(&response), "response={response:?}");
     client.audit_state();
-}
-
-#[test]
-fn waiting_call_gets_an_outcome_without_references_that_is_not_stored() {
-    let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
-    let mut client = Client::with_config(2, config);
-    let (service, component) = spawn_component(&mut client, 2);
-    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 1);
-    let root = process.import_root(&mut client, component);
-    client.call_method::<()>(service.admin, SUSPEND, ());
-    let arguments = to_value("x".repeat(1000));
-    let echo =
-        Command::Call { target: root.0, method: "echo".into(), arguments, names_promise: false };
-    for _ in 0..30 {
-        process.send_command(&mut client, None, create_large_call(root, false));
-    }
-    let request_id = process.send_command(&mut client, None, echo);
-    client.run_for(Duration::from_secs(1));
-    client.get_shard(1).kernel.set_disk_spaces(vec![create_full_disk()]);
-    client.call_method::<()>(service.admin, RESUME, ());
-
-    assert!(is_fulfilled(&client.wait_for_response(request_id)));
-    let fetch = SessionOperation::Fetch(CommandId::Sequence(process.next_sequence - 1));
-    assert!(matches!(process.run_operation(&mut client, fetch), Response::Settled(Err(_))));
 }
 
 #[test]
@@ -408,4 +449,29 @@ fn large_messages_count_even_if_their_session_closes_before_they_arrive() {
         client.run_until_idle();
         assert_eq!(count_sessions(&client), initial_count, "shard={shard}");
     }
+}
+
+#[test]
+fn quota_refuses_the_rest_of_a_chain_even_after_results_are_discarded() {
+    let (mut client, (mut process, call), responses) =
+        settle_numbered_calls(vec![DiskSpace::default()]);
+    exceed_quota(&mut client, &mut process, &call);
+    let refused_sequence = process.next_sequence;
+    process.options.chain_start = refused_sequence;
+    assert_invalid(process.run_command(&mut client, None, call.clone()), "client_quota_bytes");
+    let ranges = std::iter::once(0..process.next_sequence).collect();
+    process.run_operation(&mut client, SessionOperation::DiscardResults(ranges));
+    for response in responses {
+        let Response::Settled(Ok(value)) = response else { continue };
+        process.run_command(&mut client, None, Command::Release { names: value.slots });
+    }
+    client.run_until_idle();
+    client.restart_leader(1);
+
+    let mut resend = Process { next_sequence: refused_sequence, ..process };
+    assert_invalid(resend.run_command(&mut client, None, call.clone()), "was refused");
+    let response = process.run_command(&mut client, None, call.clone());
+    assert_eq!(response, Response::Refused(RequestError::PredecessorRefused));
+    process.options.chain_start = process.next_sequence;
+    assert!(is_fulfilled(&process.run_command(&mut client, None, call)));
 }

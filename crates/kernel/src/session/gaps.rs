@@ -1,0 +1,90 @@
+//! Keeps a session's messages from running after an earlier one to their target was refused.
+//!
+//! A client puts its numbered messages to one order group in a *chain*, and begins a new chain once its program has
+//! read a refusal. Invariant: no message of a chain is admitted after an earlier one was refused. For example, the quota
+//! refuses message 7 of the chain that starts at 5. Then 8 and 9 get `PredecessorRefused`, however late they arrive and
+//! whatever the quota allows by then. The program reads one of these errors and repeats its call as 10, which starts a chain.
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::LocalName;
+use vatwork_types::{
+    request::RequestError,
+    session::{Command, CommandId, RequestOptions, get_order_group},
+};
+
+use super::create_invalid_error;
+use crate::{
+    Kernel,
+    identity::HolderId,
+    storage::schema::{GapKey, ResultKey},
+};
+
+/// The first refused message of a chain. A later chain's replaces it, and is admitted behind all of this one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Gap {
+    chain_start: u64,
+    sequence: u64,
+}
+
+/// A message that belongs to a chain.
+#[derive(Clone, Copy)]
+pub(super) struct ChainedMessage {
+    session: HolderId,
+    target: LocalName,
+    chain_start: u64,
+    sequence: u64,
+}
+
+impl ChainedMessage {
+    pub fn from_command(
+        session: HolderId,
+        RequestOptions { chain_start, .. }: RequestOptions,
+        id: &CommandId,
+        command: &Command,
+    ) -> Option<Self> {
+        let (&CommandId::Sequence(sequence), 1..) = (id, chain_start) else { return None };
+        Some(Self { session, target: command.get_target()?, chain_start, sequence })
+    }
+
+    fn get_key(self) -> GapKey {
+        GapKey(self.session, get_order_group(self.target).map_or(0, u32::from))
+    }
+}
+
+impl Kernel {
+    /// Refuses `message` if it is behind a gap. That stores nothing, because the gap answers each resend too.
+    pub(super) fn check_chain(
+        &mut self,
+        message: ChainedMessage,
+        predecessor: Option<u64>,
+    ) -> Result<(), RequestError> {
+        let ChainedMessage { session, chain_start, sequence, .. } = message;
+        // The first attempt of a chain's first message, which is every call of a blocking caller, needs no read.
+        if sequence == chain_start && !self.is_sequence_admitted(session, sequence) {
+            return Ok(());
+        }
+        let gap = self.store.get(message.get_key()).copied();
+        let Some(gap) = gap.filter(|gap| gap.chain_start == chain_start) else { return Ok(()) };
+        if sequence > gap.sequence {
+            if !self.check_sequence(session, sequence, predecessor)? {
+                self.consume_sequence(session, sequence);
+            }
+            return Err(RequestError::PredecessorRefused);
+        }
+        let id = CommandId::Sequence(sequence);
+        if sequence == gap.sequence && self.store.get(ResultKey(session, id)).is_none() {
+            return Err(create_invalid_error(format!(
+                "an earlier attempt of sequence={sequence} was refused, as above client_quota_bytes"
+            )));
+        }
+        Ok(())
+    }
+
+    /// `message` has been refused for good. A name that the session lacks gets no row, which bounds their number.
+    pub(super) fn record_gap(&mut self, message: ChainedMessage) {
+        let ChainedMessage { session, target, chain_start, sequence } = message;
+        if self.get_held_identity(session, target).is_ok() {
+            *self.store.get_slot(message.get_key()) = Some(Gap { chain_start, sequence });
+        }
+    }
+}

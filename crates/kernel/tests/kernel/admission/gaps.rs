@@ -1,0 +1,128 @@
+//! A call never runs after a refused one to its target that the program has not read.
+
+use std::collections::VecDeque;
+
+use futures::FutureExt;
+use rand::Rng;
+use vatwork_client::{Cleanup, Error, Pending, Reference, RequestError, SessionOptions};
+use vatwork_types::session::Command;
+
+use super::simulation::Simulation;
+use crate::support::*;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Defect {
+    /// The shard refuses it.
+    UnknownName,
+    /// The client refuses it.
+    LongMethod,
+}
+
+struct Call {
+    pending: Pending<vatwork_abi::Outcome>,
+    defect: Option<Defect>,
+    /// How many calls to its target had been read when it was made.
+    read_count: usize,
+}
+
+fn submit_call(root: &Reference, defect: Option<Defect>) -> Pending<vatwork_abi::Outcome> {
+    let (mut method, mut arguments) = ("work".to_owned(), to_value(([(); 0], 0)));
+    match defect {
+        Some(Defect::UnknownName) => arguments.slots.push("object:1.1".parse().unwrap()),
+        Some(Defect::LongMethod) => method = method.repeat(100),
+        None => {}
+    }
+    let command =
+        Command::Call { target: root.get_name(), method, arguments, names_promise: false };
+    root.get_session().submit_raw_command(None, command)
+}
+
+/// The calls to one target, which the program reads in order.
+#[derive(Default)]
+struct History {
+    unread_calls: VecDeque<Call>,
+    read_count: usize,
+    run_count: u64,
+    last_defect_index: Option<usize>,
+    /// Of the last call that was refused, for any reason.
+    last_refusal_index: Option<usize>,
+}
+
+impl History {
+    /// Returns whether the oldest unread call has a result.
+    fn read_result(&mut self) -> bool {
+        let Some(call) = self.unread_calls.front_mut() else { return false };
+        let Some(result) = tokio::task::unconstrained(&mut call.pending).now_or_never() else {
+            return false;
+        };
+        let is_unread = |index: Option<usize>| index.is_some_and(|index| index >= call.read_count);
+        match result {
+            Ok(outcome) => {
+                assert!(call.defect.is_none() && !is_unread(self.last_defect_index), "a gap");
+                self.run_count += 1;
+                assert_eq!(from_value::<u64>(&outcome.unwrap()), self.run_count);
+            }
+            Err(error) => {
+                assert!(!error.is_outcome_unknown(), "{error}");
+                if matches!(error, Error::Refused(RequestError::PredecessorRefused)) {
+                    assert!(is_unread(self.last_refusal_index), "every refusal had been read");
+                } else {
+                    assert!(call.defect.is_some(), "{error}");
+                    // Reading one refusal tells the program that the calls behind it have failed too.
+                    if !is_unread(self.last_refusal_index) {
+                        self.last_defect_index = Some(self.read_count);
+                    }
+                }
+                self.last_refusal_index = Some(self.read_count);
+            }
+        }
+        self.unread_calls.pop_front();
+        self.read_count += 1;
+        true
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_call_runs_after_an_unread_refusal_although_attempts_are_lost_or_late() {
+    for seed in 0..12 {
+        println!("seed={seed}");
+        let mut simulation = Simulation::new(2, seed).await;
+        let cleanup = if seed % 3 == 0 { Cleanup::Manual } else { Cleanup::Automatic };
+        let workers = [1, 1, 2].map(|shard| simulation.spawn_worker(shard)).into();
+        let options = SessionOptions { cleanup, ..SessionOptions::default() };
+        let roots = simulation.import_roots(&options, [(1, workers)]).await.remove(0);
+        let mut histories: [History; 3] = Default::default();
+        (simulation.late_arrival_probability, simulation.loss_probability) = (0.8, 0.002);
+        for _ in 0..3000 {
+            let index = simulation.random.random_range(0..3);
+            let history = &mut histories[index];
+            let defect = match simulation.random.random_range(0..100) {
+                0 | 1 => Some(Defect::UnknownName),
+                2 => Some(Defect::LongMethod),
+                _ => None,
+            };
+            let (pending, read_count) = (submit_call(&roots[index], defect), history.read_count);
+            history.unread_calls.push_back(Call { pending, defect, read_count });
+            match simulation.random.random_range(0..1000) {
+                0..100 => while history.read_result() {},
+                100..500 => simulation.run_round().await,
+                500 => simulation.restart_leader(1),
+                _ => {}
+            }
+        }
+        simulation.loss_probability = 0.0;
+        for (root, history) in roots.iter().zip(&mut histories) {
+            while !history.unread_calls.is_empty() {
+                if !history.read_result() {
+                    simulation.run_round().await;
+                }
+            }
+            let outcome = simulation.wait_for(submit_call(root, None)).await.unwrap();
+            assert_eq!(from_value::<u64>(&outcome.unwrap()), history.run_count + 1);
+            assert!(history.run_count > 0 && history.last_defect_index.is_some());
+        }
+        simulation.wait_for(roots[0].get_session().close()).await.unwrap();
+        simulation.cluster.run_until_idle();
+        assert_eq!(simulation.cluster.audit_state().table_row_counts.get("gaps"), None);
+    }
+}
