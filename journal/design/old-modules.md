@@ -27,7 +27,8 @@ exit record, 20 million after a busy day, and the shard is stopped meanwhile. `l
 
 **The node's check avoids that table too.** It reads the small table of module uses, and the stamps, which only live components have.
 A component that last started under 0.1 has no stamps. It shows as a use of an old module that no stamped component accounts for, and only then is the
-large table scanned. So a store whose old modules are only rollback targets starts at once.
+large table scanned. So a store whose old modules are only rollback targets starts at once. On a 0.3 store with 102,000 live and 102,000 terminated
+components on one node, the start took 0.72, 0.67 and 0.71 s of CPU time with the check, and 0.43, 0.43 and 0.46 s without it.
 
 **The node's check is not enough.** Each node sees only its own replicas. One can refuse while another has converted its store, and then there is no way back
 to 0.3. So `recount` of the backup, which the procedure takes anyway, makes the same check for the whole cluster before any node stops.
@@ -43,3 +44,8 @@ ran a subaccount's timer on the root. The stamp keeps naming the old module unti
 - The rebuild is an ordinary upgrade, so it rejects promises whose resolvers are not durable. The tests of the released stores assert that rejection.
 - A rebuild needs `--allow-removed-methods` while a handler with `self` of the root's kind is pending, because the old module does not say that it had `self`.
 - The testkit's scenarios need records that the 0.1 SDK wrote. They rename the retry handler in the module's bytes, so the product has no switch that runs old modules.
+
+## The restart from 0.3
+
+The audit's `release-restart` stops three nodes of 0.3 under load, starts the new binary, and kills the first node that converts a shard. In one run, on a machine with a load
+average near 200, keyed calls stalled for 2.7 s and the checker passed on 3,047 operations. Its tables are small, so it says nothing about the conversion of large ones.

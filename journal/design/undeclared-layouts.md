@@ -1,5 +1,7 @@
 # Upgrading to and from modules that declare no layouts
 
+Upgrades *to* such modules are now refused: see [why](old-modules.md).
+
 ## Problem
 
 A module from the SDK of release 0.1 hides its previous types, the Rust names of its keys' variants, its handlers' outcomes and the versions of nested types.

@@ -40,7 +40,7 @@ pub enum Usage {
 /// What becomes of a stored field that the new type lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum UnknownFieldPolicy {
-    /// Its struct carries it, or the kernel keeps it at its location.
+    /// Its struct must carry it, unless no record uses it.
     Preserve,
     /// A new version with `compatible_since` declares that it is dropped.
     Discard,
