@@ -36,6 +36,21 @@ rejections, credit and lost shards, which the kernel's tests cover.
 | Many pending calls to one shard | One round trip of a flush serves all records of a creator in its own shard: 2 items for 80 calls. | A probe for each watch, as in the model, was built first: 160 items. |
 | Probes in a lost shard | The replacement tells each survivor to repeat them. | A timeout would add items to the outbox of every unavailable shard. |
 
+## Results
+
+One run each on real processes, with timers still polling. The machine was overloaded, so the times show only that nothing accumulates.
+
+| | |
+|---|---|
+| Proofs during the outage of an empty shard | All of about 6,000 |
+| Packets for a trade with its own contract | 24 at 3 shards, 27 at 40 |
+| 1,000 trades/s, 90 s into such an outage | 1,011 trades/s settle, at a median of 59 ms; 508 ms before the outage |
+
+In the kernel's tests a proof takes the same items at 3 and at 80 shards.
+
+The simulator's `broadcast` isolation test failed for a few commits, at 43.1 ms against a limit of 41.6 ms, and then passed after unrelated changes.
+It had been at 42.1 ms against 43.5 ms, and 16 seeds had the same distribution before and after. Its seed 2 has almost no margin.
+
 ## What the model did not show
 
 - **A repeated report looks like a cycle.** Cycle detection sends a probe along each new edge, and rejects a promise that one probe reaches twice. The scan after an
@@ -45,3 +60,4 @@ rejections, credit and lost shards, which the kernel's tests cover.
 - **An exit must follow a message from promise to promise,** but not for ever. It continues only from a promise that it has not found undecided.
 - **Held lanes must not count against their component's credit.** A join can wait for a delivery that the credit would hold.
 - **A late report can arrive after a skipped one.** Only a resolver's first move may rely on the implied location.
+- **Random programs join promises that never settle.** Without the limit of 10 s their proofs wait for ever, so the simulator and the kernel's random tests have to recognize that wait.
