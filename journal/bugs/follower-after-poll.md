@@ -13,4 +13,4 @@ and their scan skips the remaining shards of a promise that has settled.
 **What remains.** A relay can begin to follow after the barrier has reached its shard, for example while another shard finishes an unrelated fan-out. Repeating the barrier only moves that moment:
 some query is the last one that the relay's shard answers, and the relay can follow after it, or years after the proof. To exclude that, a proof would have to wait for every unresolved promise that its receiver watches.
 
-**Tests.** `proof_follows_a_result_that_a_relay_follows_while_the_proof_waits_for_another_waiter`, the expected failure `known/proof_overtakes_follower_after_poll --unrelated`, and that script with and without `--fan-out`.
+**Tests.** `proof_follows_a_result_that_a_relay_follows_while_the_proof_waits_for_another_waiter`, `known/decision_relayed_after_proof`, which uses the remedy, and `known/proof_overtakes_follower_after_poll` with and without `--fan-out`.

@@ -19,4 +19,4 @@ A second model checked the argument. It holds only while the decider has not res
 
 A third model agrees for a promise that never settles, or settles only after the proof: no rule can deliver the leg and also issue a proof that nothing follows. It also agrees that the reproduction is not that case. Keeping an unobserved contract's leg would pass it, but would help no contract that an escrow monitors or anybody calls, and would make a delivery depend on whether somebody has looked. So that was not built.
 
-Test: the expected failure `known/termination_cancels_one_leg`.
+The remedy is a [`Decision`](../design/decisions.md). Test: `known/termination_cancels_one_leg`, which now uses one.

@@ -1,19 +1,11 @@
 # test: race
 # test: race --fan-out
-# test: fail --unrelated
-# known issue: Lost data and wrong answers
-# trigger: A relay begins to follow a contract's result after the contract has exited and its proof's
-#   [barrier](docs/scheduling.md) has reached the relay's shard
-# effect: The contract's proof can [overtake the relay's answer](journal/bugs/follower-after-poll.md), without a fault.
-#   Some such cut-off is inherent.
-# avoid: Send the final outcome as a message, not as a result.
 """An escrow must see a contract's result before its proof, also if a relay follows it while the proof is pending.
 
 There is no fault. The contract resolves a promise with 80,000 watchers and exits, so its proof waits for that fan-out.
 Meanwhile a relay in another shard follows the promise. The relay's answer has 20 followers, and the escrow has watched
 the last one from the start. In the control the relay follows the promise before the contract exits.
 With `--fan-out` the relay follows an earlier result, and its answer has 160,000 earlier watchers and no follower.
-With `--unrelated` the same happens in the relay's own shard, while the proof waits for another component's fan-out.
 """
 
 import itertools
@@ -22,8 +14,7 @@ import time
 
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
 
-IS_UNRELATED = "--unrelated" in sys.argv
-IS_FAN_OUT = IS_UNRELATED or "--fan-out" in sys.argv
+IS_FAN_OUT = "--fan-out" in sys.argv
 FOLLOWERS = {f"follower{index}": 2 + index % 2 for index in range(0 if IS_FAN_OUT else 20)}
 
 
@@ -37,15 +28,12 @@ def reproduce() -> tuple[bool, str]:
         for _ in range(32):
             cluster.call_method("exchange", "add_watchers", watcher_count=5000)
         cluster.call_method("exchange", "share_result", receiver=refer_to("escrow"))
-        cluster.call_method("relay" if IS_UNRELATED else "hub", "request_price", contract=refer_to("contract"))
-        if IS_UNRELATED:
-            cluster.deploy_component("other", module, 1)
-        else:
-            cluster.call_method("hub", "share_result", receiver=refer_to("relay"))
+        cluster.call_method("hub", "request_price", contract=refer_to("contract"))
+        cluster.call_method("hub", "share_result", receiver=refer_to("relay"))
     else:
         for source, name in itertools.pairwise(["relay", *FOLLOWERS, "escrow"]):
             cluster.call_method(name, "request_answer", source=refer_to(source))
-    cluster.call_method("hub", "request_answer", source=refer_to("other" if IS_UNRELATED else "contract"))
+    cluster.call_method("hub", "request_answer", source=refer_to("contract"))
     for _ in range(16):
         cluster.call_method("hub", "add_watchers", watcher_count=5000)
     if not IS_FAN_OUT:
@@ -66,9 +54,7 @@ def reproduce() -> tuple[bool, str]:
     if IS_CONTROL:
         relay.call("follow_result")
     time.sleep(1)
-    if IS_UNRELATED:
-        client.open_session(shard=1).import_name("other").call("resolve_and_exit")
-    contract.call("exit_component" if IS_UNRELATED else "resolve_and_exit")
+    contract.call("resolve_and_exit")
     if not IS_CONTROL:
         time.sleep(0.1)
         relay.call("follow_result")

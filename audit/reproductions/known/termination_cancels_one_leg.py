@@ -1,34 +1,37 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A contract sends one leg to an unresolved promise, and exits later
-# effect: One leg commits, and the other becomes a dead letter. Once the proof is known, this is
-#   [inherent](journal/bugs/leg-to-unresolved-promise.md).
-# avoid: Exit only after both legs are answered.
-"""One delivery sends a leg to a reference and a leg to a promise; a later one exits. Both or neither must arrive.
+# test: pass
+# test: pass --early-lookup
+"""A contract locks one leg through a reference and one through a promise, and exits later. Both or neither must commit.
 
-The control resolves the promise before the exit.
+An exit cancels a message to an unresolved promise, so the seller never locks, and the `Decision` aborts the buyer's leg.
+With `--early-lookup` the promise is resolved before the exit, and both legs commit.
 """
 
-import json
+import sys
 import time
 
-from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction
+from support import Cluster, build_module, refer_to, run_reproduction, wait_until
+
+IS_EARLY = "--early-lookup" in sys.argv
 
 
-def reproduce():
-    module, cluster = build_module("party"), Cluster(shard_count=2)
+def reproduce() -> tuple[bool, str]:
+    module, cluster = build_module("decided_trade"), Cluster(shard_count=2)
     for name, shard in (("contract", 1), ("buyer", 2), ("seller", 2)):
         cluster.deploy_component(name, module, shard)
-    cluster.run_command(
-        "call", "contract", "send_legs", json.dumps({name: refer_to(name) for name in ("buyer", "seller")})
-    )
-    steps = [("contract", "resolve_and_exit"), ("seller", "finish_lookup")]
-    for step in reversed(steps) if IS_CONTROL else steps:
-        time.sleep(1)
-        cluster.run_command("call", *step, "--timeout", 5)
-    time.sleep(3)
-    buyer, seller = (cluster.call_method(name, "get_events") for name in ("buyer", "seller"))
-    return buyer != seller, f"buyer={buyer} seller={seller}; {cluster.run_command('dead-letters', 'contract').stdout}"
+    cluster.call_method("seller", "monitor_peer", peer=refer_to("contract"))
+    cluster.call_method("contract", "lock_legs", buyer=refer_to("buyer"), seller=refer_to("seller"))
+    time.sleep(1)
+    if IS_EARLY:
+        cluster.call_method("seller", "finish_lookup")
+        assert wait_until(lambda: cluster.call_method("buyer", "get_verdicts"), 60)
+    cluster.call_method("contract", "exit_component", commits=False)
+    assert wait_until(lambda: cluster.call_method("seller", "has_proof"), 60)
+    if not IS_EARLY:
+        cluster.call_method("seller", "finish_lookup")
+    assert wait_until(lambda: cluster.call_method("buyer", "get_verdicts"), 60)
+    time.sleep(2)
+    verdicts = [cluster.call_method(name, "get_verdicts") for name in ("buyer", "seller")]
+    return verdicts != ([["Committed(1)"]] * 2 if IS_EARLY else [["Aborted"], []]), f"{verdicts=}"
 
 
 run_reproduction(reproduce)

@@ -29,6 +29,7 @@ mod any_value;
 mod call;
 mod collections;
 mod data;
+mod decision;
 mod environment;
 mod error;
 mod handler;
@@ -74,6 +75,7 @@ pub mod prelude {
         component,
         data::Data,
         debug,
+        decision::{AlreadyDecided, Decision, PendingDecision, Verdict},
         environment::{exit, get_generation, get_incarnation, get_unix_time_us},
         error,
         error::{Error, Result},

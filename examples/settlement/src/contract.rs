@@ -9,7 +9,7 @@ use vatwork_sdk::prelude::*;
 use crate::{
     MemberId,
     audit::{AuditLog, AuditLogRef},
-    escrow::{EscrowRef, Leg, LegId},
+    escrow::{EscrowRef, Leg, LegId, Parties},
     funds::Asset,
     registry::RegistryRef,
     subscription::Subscribers,
@@ -124,7 +124,7 @@ impl Contract {
         let seller = seller.and_then(|escrow| delivery_lock.map(|()| escrow));
         let (transfers, refusal) = match (buyer, seller) {
             (Ok(buyer), Ok(seller)) => {
-                self.record_price(&trade);
+                self.record_price(trade.quantity, trade.price);
                 let payment = buyer.commit_leg(trade.payment_id, seller).call();
                 let delivery = seller.commit_leg(trade.delivery_id, buyer).call();
                 (vec![payment, delivery], None)
@@ -155,12 +155,51 @@ impl Contract {
         };
     }
 
-    fn record_price(&mut self, trade: &PendingTrade) {
-        self.last_price = Some(trade.price);
+    /// Like `settle_trade`, but both legs are refunded unless both are locked within `timeout_ms`, even while
+    /// one escrow is unavailable. Returns whether the trade is committed; the escrows then move the funds.
+    ///
+    /// A timer in each escrow would not be safe: one could refund while the other commits.
+    pub fn settle_trade_within(&mut self, trade: Trade, timeout_ms: u64) -> Result<Reply<bool>> {
+        let (payment, delivery) = trade.to_legs().ok_or("quantity * price overflows u64")?;
+        let decision = Decision::new(Some(Duration::from_millis(timeout_ms)));
+        let [(buyer, payment_lock), (seller, delivery_lock)] =
+            [(trade.buyer, payment), (trade.seller, delivery)].map(|(payer, leg)| {
+                let escrow = self.registry.look_up_account(payer).call();
+                (
+                    escrow,
+                    escrow
+                        .pipeline()
+                        .lock_until_decided(self.id, leg, decision.get_pending())
+                        .call(),
+                )
+            });
+        let (reply, resolver) = defer_result();
+        decision.get_pending().watch(Self::handlers().report_verdict(resolver.into_durable()));
+        join((buyer, payment_lock, seller, delivery_lock))
+            .watch(Self::handlers().make_decision(trade, decision));
+        Ok(reply)
+    }
+
+    #[handler]
+    fn make_decision(&mut self, trade: Trade, decision: Decision<Parties>, locks: LockOutcomes) {
+        let (Ok(buyer), Ok(()), Ok(seller), Ok(())) = locks else { return decision.abort() };
+        if decision.commit(Parties::from([(trade.buyer, buyer), (trade.seller, seller)])).is_ok() {
+            self.record_price(trade.quantity, trade.price);
+        }
+    }
+
+    #[handler]
+    fn report_verdict(resolver: Resolver<bool>, verdict: Verdict<Parties>) {
+        resolver.resolve(matches!(verdict, Verdict::Committed(_)));
+    }
+
+    #[cfg_attr(not(feature = "v2"), expect(unused_variables))]
+    fn record_price(&mut self, quantity: u64, price: Price) {
+        self.last_price = Some(price);
         #[cfg(feature = "v2")]
         {
-            self.traded_cash += u128::from(trade.quantity * trade.price);
-            self.traded_shares += u128::from(trade.quantity);
+            self.traded_cash += u128::from(quantity * price);
+            self.traded_shares += u128::from(quantity);
         }
     }
 

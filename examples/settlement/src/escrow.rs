@@ -1,8 +1,10 @@
 //! One account's funds. Version 2 can limit the amount of one leg.
 //!
-//! Locked funds are released in three ways only: the contract commits the leg, the contract refunds
-//! it, or the escrow checks a proof that the contract has terminated. No timeout and no rejection
-//! releases them, because the contract may already have committed the trade's other leg.
+//! Locked funds are released only by the contract's word or by its termination. No timer of the escrow
+//! and no other rejection releases them, because the contract may already have committed the trade's
+//! other leg. A trade's deadline belongs to the contract's [`Decision`].
+
+use std::collections::BTreeMap;
 
 use vatwork_sdk::prelude::*;
 
@@ -45,6 +47,9 @@ pub struct EscrowArguments {
 
 /// The contract that locked a leg, and a number that it uses once.
 pub type LegId = (MemberId, u64);
+
+/// The escrow of each account in a committed trade.
+pub type Parties = BTreeMap<MemberId, EscrowRef>;
 
 /// What one party of a trade gives to the other.
 #[data]
@@ -122,7 +127,42 @@ impl Escrow {
     }
 
     pub fn lock_leg(&mut self, leg_id: LegId, leg: Leg) -> Result<(), EscrowError> {
-        let (contract_id, _) = leg_id;
+        self.lock_funds(leg_id.0, leg)?;
+        match self.legs.insert(&leg_id, leg) {
+            true => Ok(()),
+            false => Err(EscrowError::DuplicateLeg { leg_id }),
+        }
+    }
+
+    /// Locks `leg` until `decision` is made. The watcher's context is its only record.
+    pub fn lock_until_decided(
+        &mut self,
+        contract_id: MemberId,
+        leg: Leg,
+        decision: PendingDecision<Parties>,
+    ) -> Result<(), EscrowError> {
+        self.lock_funds(contract_id, leg)?;
+        decision.watch(Self::handlers().apply_verdict(leg));
+        Ok(())
+    }
+
+    #[handler]
+    fn apply_verdict(&mut self, leg: Leg, verdict: Verdict<Parties>) -> Result<()> {
+        match verdict {
+            Verdict::Committed(parties) => {
+                let payee = parties.get(&leg.payee).ok_or("the decision lacks the leg's payee")?;
+                self.audit_log.record_commit(leg);
+                payee.credit_funds(leg.asset, leg.amount).send();
+            }
+            Verdict::Aborted => self.available[leg.asset] += leg.amount,
+            // The funds stay locked, and the dead letter tells an operator to reconcile the trade.
+            Verdict::Unknown(rejection) => return Err(rejection.into()),
+        }
+        self.locked[leg.asset] -= leg.amount;
+        Ok(())
+    }
+
+    fn lock_funds(&mut self, contract_id: MemberId, leg: Leg) -> Result<(), EscrowError> {
         if !self.approved_contracts.contains(&contract_id) {
             return Err(EscrowError::ContractNotApproved { contract_id });
         }
@@ -133,9 +173,6 @@ impl Escrow {
         #[cfg(feature = "v2")]
         if let Some(max_leg_amount) = self.max_leg_amount.filter(|limit| amount > *limit) {
             return Err(EscrowError::LegTooLarge { amount, max_leg_amount });
-        }
-        if !self.legs.insert(&leg_id, leg) {
-            return Err(EscrowError::DuplicateLeg { leg_id });
         }
         self.available[asset] -= amount;
         self.locked[asset] += amount;

@@ -11,6 +11,7 @@ use super::host;
 pub use crate::schema::RecordType;
 use crate::{
     HandlerInput, Result, SchemaCollector,
+    decision::DEADLINE_HANDLER,
     layout::{DefaultSources, DescribeLayout, LayoutCollector},
     object::{Access, begin_borrow},
     retry::RETRY_HANDLER,
@@ -217,7 +218,11 @@ impl Component {
     fn iter_handlers(&self) -> impl Iterator<Item = &HandlerEntry> {
         let other_handlers = self.kinds[1..].iter().flat_map(|kind| kind.handlers);
         let other_handlers = other_handlers.filter(|handler| handler.name != RESTORE_HANDLER);
-        self.kinds[0].handlers.iter().chain(other_handlers).chain([&RETRY_HANDLER])
+        self.kinds[0]
+            .handlers
+            .iter()
+            .chain(other_handlers)
+            .chain([&RETRY_HANDLER, &DEADLINE_HANDLER])
     }
 
     pub(super) fn find_kind(&self, name: &str) -> Option<&Kind> {

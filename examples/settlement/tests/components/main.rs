@@ -1,5 +1,6 @@
 //! Runs the settlement modules on the production kernel.
 
+mod deadlines;
 mod exchange;
 mod terminations;
 mod trades;
