@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Durability, layout::Layouts};
 
 /// The output of `vatwork_describe`, in which `layouts` may follow the other fields.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// The package name and version, for display only.
     pub name: String,

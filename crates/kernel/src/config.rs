@@ -34,6 +34,10 @@ pub struct KernelConfig {
     pub storage_quota_bytes: u64,
     /// Most live descendants of a root in this shard. See `docs/limits.md`.
     pub max_descendant_count: u64,
+    /// How long the reason, logs and history of a terminated component are kept.
+    pub exit_retention: Duration,
+    /// Beyond this many exit records, a shard collects the oldest before their retention ends.
+    pub max_exit_record_count: u64,
     /// A watch with a large outcome fails while its session's large results exceed this.
     pub session_quota_bytes: u64,
     /// A client's commands are refused while its sessions in the shard store more than this, or
@@ -85,6 +89,8 @@ impl Default for KernelConfig {
             max_unapplied_bytes: 32 << 20,
             storage_quota_bytes: 16 << 30,
             max_descendant_count: 65_536,
+            exit_retention: Duration::from_secs(3600),
+            max_exit_record_count: 10_000,
             session_quota_bytes: 256 << 20,
             client_quota_bytes: u64::MAX,
             max_client_session_count: 65_536,

@@ -107,6 +107,8 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
         MachineProbes { read_packet_cost, read_idle_time, read_worker_cpu_time };
     host_config.kernel.slice_clock = Some(read_slice_clock);
     host_config.kernel.node_cache_bytes = usize::from(config.row_cache_mib.get()) << 20;
+    host_config.kernel.exit_retention =
+        std::time::Duration::from_secs(config.exit_retention_s.into());
     host_config.kernel.max_descendant_count = config.max_descendant_count.get().into();
     host_config.kernel.storage_quota_bytes = u64::from(config.storage_quota_mib.get()) << 20;
     host_config.kernel.client_quota_bytes = u64::from(config.client_quota_mib.get()) << 20;

@@ -82,6 +82,9 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
         "used_keys" => false,
         "alarms" => *row_count > key_count,
         // The ancestry in an exit record, and its charge to each ancestor.
+        "exit_collection" => *row_count > shard_count,
+        "exit_queue" | "parked_exits" => *row_count > count,
+        "exit_bits" => false,
         "tree_members" => *row_count > trees.child_count,
         "tree_usage" => *row_count > shard_count * trees.parent_count,
         // An open bug: see `journal/bugs/terminated-tree-records.md`.

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use vatwork_types::{ShardId, state::StateReader};
 
-use super::recount::{Readers, visit_rows};
+use super::{
+    read_row,
+    recount::{Readers, visit_rows},
+};
 use crate::{
     channels::frame::{Item, decode_items},
     identity::Sender,
@@ -68,6 +71,15 @@ fn compare_charges(shard: ShardId, reader: &dyn StateReader) -> Differences {
     });
     visit_rows(reader, |_: SubscriberKey, subscriber| {
         find_follower_charge(subscriber).into_iter().for_each(&mut subtract_charge);
+    });
+    let switch = read_row(reader, OrderingSwitchKey(()));
+    visit_rows(reader, |TreeMemberKey(component), member| {
+        let row = read_row(reader, ComponentKey(component));
+        if row.is_some_and(|row| matches!(row.status, Status::Spawning))
+            && !switch.as_ref().is_some_and(|switch| switch.is_older(component.epoch))
+        {
+            subtract_charge((Sender::from_component(member.ancestry.parent), SPAWN_BYTES));
+        }
     });
     // Format version 1 did not charge for a session's rows, so only an excess is a mismatch.
     differences.retain(|sender, bytes| !sender.holder.is_session || *bytes > 0);

@@ -3,6 +3,7 @@
 mod bodies;
 mod charges;
 mod counts;
+mod exits;
 mod graph;
 pub(crate) mod locations;
 mod reachability;
@@ -129,6 +130,7 @@ fn build_graph(
     }
     for shard in readers.keys() {
         ShardAuditor::new(*shard, readers, &mut graph, mismatches).recount_tables();
+        exits::check_exit_records(*shard, readers[shard], mismatches);
         trees::check_tree_usage(*shard, readers[shard], mismatches);
     }
     graph

@@ -16,7 +16,7 @@ use crate::{
     storage::{
         Key, KeyRange, decode, encode,
         rows::ShardHeader,
-        schema::{ComponentKey, EpochFenceKey, HeaderKey, RestoreKey, SCHEMA_VERSION},
+        schema::{ComponentKey, EpochFenceKey, ExitBitsKey, HeaderKey, RestoreKey, SCHEMA_VERSION},
     },
 };
 
@@ -164,10 +164,12 @@ impl ShardLoader {
         let mut range = KeyRange::from_prefix::<ComponentKey>(());
         range.skip_through(&ComponentKey(HolderId::KERNEL).to_bytes());
         let mut has_row = false;
-        self.state.scan(&range.start, &range.end, &mut |_, _| {
-            has_row = true;
-            ControlFlow::Break(())
-        });
+        for range in [range, KeyRange::from_prefix::<ExitBitsKey>(())] {
+            self.state.scan(&range.start, &range.end, &mut |_, _| {
+                has_row = true;
+                ControlFlow::Break(())
+            });
+        }
         has_row
     }
 

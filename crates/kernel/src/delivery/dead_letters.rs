@@ -70,6 +70,8 @@ impl Kernel {
         event: Event,
         reason: &Reason<N>,
     ) {
+        let is_collected = self.store.find_collected_exit(component).is_some();
+        let component = if is_collected { HolderId::KERNEL } else { component };
         if component == HolderId::KERNEL {
             self.store
                 .get_slot(ComponentKey(component))
@@ -231,6 +233,7 @@ impl Kernel {
         self.store.get_usage_mut(component).dead_letter_count -= 1;
         let owner = self.get_sender(component);
         self.remove_charge(get_dead_letter_charge(owner, &letter));
+        self.review_exit_record(component);
         Ok(letter.event)
     }
 }

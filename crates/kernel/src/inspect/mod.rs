@@ -184,7 +184,10 @@ impl Kernel {
     ) -> Result<ComponentDetails, RequestError> {
         let holder = self.require_component(component)?;
         let row = self.store.get_component(holder).clone();
-        let manifest = self.store.get(ManifestKey(row.module)).cloned();
+        let manifest = match self.store.find_collected_exit(holder) {
+            Some(_) => Some(Default::default()),
+            None => self.store.get(ManifestKey(row.module)).cloned(),
+        };
         let Some((summary, manifest)) = self.summarize_component(holder, row).zip(manifest) else {
             return Err(RequestError::NotFound {
                 message: format!("component={component} has no module"),

@@ -183,6 +183,7 @@ impl Kernel {
         self.resume_switch_scan();
         self.update_alarm_task();
         self.load_sweeps();
+        self.load_exit_records();
         self.wake_garbage_task();
         self.load_terminated_trees();
         self.load_module_uses();

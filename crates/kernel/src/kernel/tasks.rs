@@ -47,6 +47,7 @@ impl Kernel {
                 self.run_next_delivery(task.owner, task.class);
                 TaskState::Idle
             }
+            TaskKind::ExitRecords => self.run_exit_record_step(),
             TaskKind::FanOut => self.run_fan_out_step(task),
             TaskKind::FlowQueues => self.run_flow_step(),
             TaskKind::Flushes => self.run_flush_step(task.owner),

@@ -1,6 +1,7 @@
 //! The lifecycle of a component: its modules, spawn, upgrades, migrations, termination and clean-up.
 
 pub mod admin;
+pub mod exit_records;
 mod feeders;
 mod history;
 mod migration;

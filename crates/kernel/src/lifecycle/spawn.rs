@@ -18,7 +18,8 @@ use super::{
 use crate::{
     Kernel,
     delivery::routing::{create_failure, create_plain_value},
-    identity::{HolderId, Identity, Message},
+    identity::{HolderId, Identity, Message, Sender},
+    quota::{Charge, SPAWN_BYTES},
     storage::{
         rows::{Component, Event, Lane, Status},
         schema::{ComponentKey, KeyScopeKey, KeyedSpawnKey, TreeMemberKey},
@@ -83,9 +84,6 @@ impl Kernel {
         request: &Message,
     ) -> Result<ShardId, Rejection<Identity>> {
         let placement = decode_spawn_request(request)?.placement;
-        if let Some(parent) = self.find_local_component(request.sender) {
-            self.store.get_usage_mut(parent).spawn_count += 1;
-        }
         match placement {
             Placement::Any => Ok(self.lifecycle.directory.select_shard().unwrap_or(self.shard)),
             Placement::Shard(shard) => Some(ShardId(shard))
@@ -112,8 +110,23 @@ impl Kernel {
         self.create_reference_tree(self.get_component_id(component));
         if let Some(ancestry) = ancestry {
             self.add_tree_member(component, ancestry);
+            self.find_spawn_charge(component)
+                .into_iter()
+                .for_each(|charge| self.add_charge(charge));
         }
         self.push_event(component, Lane::Admin, Event::Message(request));
+    }
+
+    /// What the parent of `component` is charged while that is spawning. Earlier format versions had no such charge.
+    fn find_spawn_charge(&mut self, component: HolderId) -> Option<Charge> {
+        let parent = self.store.get(TreeMemberKey(component))?.ancestry.parent;
+        (!self.predates_ordering(component.epoch))
+            .then(|| (Sender::from_component(parent), SPAWN_BYTES))
+    }
+
+    /// The first `start` of `component` has committed or failed.
+    pub(super) fn release_spawn_charge(&mut self, component: HolderId) {
+        self.find_spawn_charge(component).into_iter().for_each(|charge| self.remove_charge(charge));
     }
 
     fn validate_spawn(

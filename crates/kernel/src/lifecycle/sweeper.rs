@@ -123,6 +123,7 @@ impl Kernel {
         // A terminated component's last job.
         if let SweepKey(component, SweepPhase::Elements, WHOLE_HOLDER) = key {
             self.retire_tree_member(component);
+            self.retain_exit_record(component);
         }
         self.store.delete(key.clone());
         self.sweeper.unregister_job(key);

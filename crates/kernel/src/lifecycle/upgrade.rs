@@ -195,6 +195,9 @@ impl Kernel {
         self.adjust_module_use(plan.module, 1);
         self.update_restore_hook(component, &version.manifest);
         self.store_description(component, version, &plan.descriptions);
+        if self.store.find_component(component).is_none() {
+            self.release_spawn_charge(component);
+        }
         let row = self.store.get_component_mut(component);
         let old_module = std::mem::replace(&mut row.module, plan.module);
         let ended_incarnation = std::mem::replace(&mut row.incarnation, version.incarnation);
@@ -229,6 +232,7 @@ impl Kernel {
         if is_spawn {
             self.store.delete(ComponentKey(component));
             self.names.remove_holder(component);
+            self.release_spawn_charge(component);
             self.remove_tree_member(component);
         } else if !is_dry_run {
             self.append_history(component, module, None, Some(truncate_text(error.to_string())));

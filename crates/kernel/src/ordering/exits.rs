@@ -101,6 +101,7 @@ impl Kernel {
     pub(crate) fn get_proof(&mut self, component: HolderId) -> Identity {
         let id = self.get_component_id(component);
         match self.store.get(DeciderKey(component)).is_some()
+            || self.store.find_collected_exit(component).is_some_and(|exit| !exit.is_private)
             || self.predates_ordering(component.epoch)
         {
             true => Identity::Proof(id),

@@ -27,7 +27,7 @@ use crate::{
 pub const ROW_BYTES: u64 = 64;
 /// An import has an entry, a reverse entry and a count.
 pub const IMPORT_BYTES: u64 = 3 * ROW_BYTES;
-/// A component's row, usage and history outlast it, so its spawner is charged for them permanently.
+/// A spawner is charged this for the rows of each component that has yet to start.
 pub const SPAWN_BYTES: u64 = 1024;
 /// The charge for each result of a session, pending or not. It covers as much of its key and outcome.
 pub const RESULT_BYTES: u64 = 256;
@@ -160,5 +160,8 @@ impl Kernel {
         }
         adjust_count(&mut self.store.get_usage_mut(component).queued_bytes, delta_bytes);
         self.update_tree_storage(component);
+        if delta_bytes < 0 {
+            self.review_exit_record(component);
+        }
     }
 }

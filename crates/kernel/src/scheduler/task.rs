@@ -29,6 +29,7 @@ pub enum TaskKind {
     DeferredSegments,
     /// The owner's lanes of the task's class. The inbox wakes this task.
     Deliveries,
+    ExitRecords,
     /// What remains of settled promises after their first turns.
     FanOut,
     FlowQueues,

@@ -8,7 +8,7 @@ use vatwork_abi::{LocalName, Record};
 use super::rows::SchemaIndex;
 use crate::{
     names::{DURABLE, get_lifetime},
-    quota::{IMPORT_BYTES, ROW_BYTES, SPAWN_BYTES},
+    quota::{IMPORT_BYTES, ROW_BYTES},
     references::bodies::records::measure_record,
 };
 
@@ -131,7 +131,7 @@ pub struct Usage {
     pub live: LiveCounts,
     /// The sum of what all shards have reported; see [`crate::quota`].
     pub queued_bytes: u64,
-    /// The spawns that the component has requested.
+    /// Only format versions before 4 counted spawns.
     pub spawn_count: u64,
     pub trap_count: u64,
     /// The part of `trap_count` that belongs to the current incarnation.
@@ -144,6 +144,6 @@ pub struct Usage {
 impl Usage {
     /// What counts toward the storage quota besides `queued_bytes`.
     pub fn get_state_bytes(&self) -> u64 {
-        self.live.get_state_bytes() + SPAWN_BYTES * self.spawn_count
+        self.live.get_state_bytes()
     }
 }

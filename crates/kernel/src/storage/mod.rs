@@ -34,6 +34,7 @@ use vatwork_types::state::{Overlay, RowVisitor, StateReader, WriteSet};
 use crate::{
     KernelConfig,
     identity::{HolderId, PromiseId},
+    lifecycle::exit_records::ExitBits,
     references::bodies::BodySharing,
 };
 
@@ -82,6 +83,7 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
 pub struct Store {
     caches: Caches,
     backend: Backend,
+    collected_component: Component,
     pub empty_ranges: empty_ranges::EmptyRanges,
     pub inbox_bypass: InboxBypass,
     pub key_filters: KeyFilters,
@@ -102,6 +104,7 @@ impl Store {
             inbox_bypass: InboxBypass::Closed,
             caches: Caches::default(),
             backend: Backend::new(Overlay::new(reader)),
+            collected_component: Component::from_exit_reason("its exit record has been collected"),
             key_filters: KeyFilters::default(),
             body_sharing: BodySharing::default(),
             copied_bytes: 0,
@@ -375,9 +378,20 @@ impl Store {
         self.get_slot(UsageKey(holder)).get_or_insert_default()
     }
 
-    /// The row of a component that is known to have one.
+    /// A constant row stands for each component whose exit record is collected.
+    fn read_component(&mut self, component: HolderId) -> Option<&Component> {
+        let Self { caches, backend, collected_component, .. } = self;
+        let (rows, bits) = caches.select_component_caches();
+        if let Some(row) = rows.access_existing(backend, ComponentKey(component), Access::Read) {
+            return Some(row);
+        }
+        let bits = bits.access_existing(backend, ExitBits::get_key(component), Access::Read)?;
+        bits.find_exit(component).map(|_| &*collected_component)
+    }
+
+    /// The row of a component that is known to exist.
     pub fn get_component(&mut self, component: HolderId) -> &Component {
-        self.get(ComponentKey(component)).expect("component has a row")
+        self.read_component(component).expect("component has a row")
     }
 
     pub fn get_component_mut(&mut self, component: HolderId) -> &mut Component {
@@ -386,7 +400,7 @@ impl Store {
 
     /// The row of `component`, if its spawn has committed.
     pub fn find_component(&mut self, component: HolderId) -> Option<&Component> {
-        self.get(ComponentKey(component)).filter(|row| !matches!(row.status, Status::Spawning))
+        self.read_component(component).filter(|row| !matches!(row.status, Status::Spawning))
     }
 
     /// `None` once `holder` has ended. From then on only the sweeper touches its tables.

@@ -86,9 +86,13 @@ pub struct Component {
 impl Component {
     /// The row of [`HolderId::KERNEL`].
     pub fn create_kernel_row() -> Self {
-        let reason = "holds the dead letters that belong to no component".to_owned();
+        Self::from_exit_reason("holds the dead letters that belong to no component")
+    }
+
+    /// A terminated component without a module.
+    pub fn from_exit_reason(reason: &str) -> Self {
         Self::new(
-            Status::Terminated { reason, has_proof: true },
+            Status::Terminated { reason: reason.to_owned(), has_proof: true },
             ModuleHash([0; 32]),
             BTreeMap::new(),
         )

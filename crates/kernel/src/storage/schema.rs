@@ -134,8 +134,17 @@ define_tables! {
     /// The manifest of each module that ever ran here, for inspection.
     3 Lazy manifests: ManifestKey(module: ModuleHash) => Manifest;
 
-    /// Components. The row of a terminated component is its permanent exit record.
+    /// Components. The row of a terminated component is its exit record, until that is collected.
     4 Lazy components: ComponentKey(component: HolderId) => Component;
+    /// The collected components of an epoch, from counter `4096 * index`.
+    231 Lazy exit_bits: ExitBitsKey(epoch: u64, index: u64) => crate::lifecycle::exit_records::ExitBits;
+    /// Absent until the first component is swept.
+    232 Resident exit_collection: ExitCollectionKey(unit: ())
+        => crate::lifecycle::exit_records::ExitCollection;
+    /// Queue of exit records, each with the service time at which its retention began.
+    233 Lazy exit_queue: ExitQueueKey(index: u64) => (HolderId, u64);
+    /// The exit records that have outlasted their retention because of dead letters or queued data.
+    234 Lazy parked_exits: ParkedExitKey(component: HolderId) => ();
     /// Live counts, so that an upgrade is checked without reading any table.
     5 Lazy usage: UsageKey(holder: HolderId) => Usage;
     /// The spawn and the most recent upgrade attempts.
@@ -334,4 +343,12 @@ define_tables! {
     57 Lazy body_chunks: BodyChunkKey(body: BodyId, index: u32) => Bytes;
     /// How many chunks of a body a peer has been sent, until it is told to release them.
     58 Resident body_transfers: BodyTransferKey(body: BodyId, peer: ShardId) => u32;
+}
+
+impl Caches {
+    pub(super) fn select_component_caches(
+        &mut self,
+    ) -> (&mut TableCache<ComponentKey>, &mut TableCache<ExitBitsKey>) {
+        (&mut self.components, &mut self.exit_bits)
+    }
 }

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Log records kept for each component.
-const LOG_CAPACITY: u64 = 1024;
+pub const LOG_CAPACITY: u64 = 1024;
 /// A new element or resolver that joins this many others is not kept in the cache.
 const MIN_UNCACHED_ROW_COUNT: u64 = 1024;
 

@@ -5,7 +5,7 @@
 //! cannot fail. What a transaction has read stays valid while it is suspended, because only the
 //! component itself changes its records, and its table entries are not freed meanwhile.
 
-mod commit;
+pub mod commit;
 mod delegation;
 mod envelope;
 mod messaging;

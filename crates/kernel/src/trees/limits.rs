@@ -67,7 +67,7 @@ impl Kernel {
         self.set_tree_charge(component, TreeUsage { component_count: 1, storage_bytes: 0 });
     }
 
-    /// The spawn of `component` has failed.
+    /// The spawn of `component` has failed, or its exit record is collected.
     pub(crate) fn remove_tree_member(&mut self, component: HolderId) {
         if self.store.get(TreeMemberKey(component)).is_some() {
             self.set_tree_charge(component, TreeUsage::default());
@@ -75,7 +75,7 @@ impl Kernel {
         }
     }
 
-    /// `component` is terminated and swept. Its spawns and queued messages still count as storage.
+    /// `component` is terminated and swept. Its queued messages still count as storage.
     pub(crate) fn retire_tree_member(&mut self, component: HolderId) {
         if self.store.get(TreeMemberKey(component)).is_some() {
             let storage_bytes = self.measure_storage_bytes(component);

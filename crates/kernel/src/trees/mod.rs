@@ -58,7 +58,7 @@ impl Ancestry {
     }
 }
 
-/// A component that another one spawned. The row is as permanent as the component's.
+/// A component that another one spawned. The row lasts as long as the component's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TreeMember {
     pub ancestry: Ancestry,

@@ -89,7 +89,8 @@ fn terminated_component_leaves_only_its_exit_record_counters_and_history() {
         release_and_audit(&mut client, &names);
     }
     // One subscription of shard 2 to the hub's termination remains: a proxy and a record.
-    assert_eq!(client.audit_state().row_count, initial_row_count + 10 * 3 + 2);
+    // Each exit record has three rows and an element of the queue, which has one row of bounds.
+    assert_eq!(client.audit_state().row_count, initial_row_count + 10 * 4 + 1 + 2);
 }
 
 #[test]

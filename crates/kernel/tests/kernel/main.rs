@@ -7,6 +7,7 @@ mod clients;
 mod dead_letters;
 mod deadlines;
 mod disk_limits;
+mod exit_records;
 mod fair_shares;
 mod flows;
 mod forced_recovery;

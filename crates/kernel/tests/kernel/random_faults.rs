@@ -41,6 +41,7 @@ impl Simulation {
             flow_credit_bytes: [1 << 20, 1000, 4000, 1][seed as usize % 4],
             sweep_step_row_count,
             sweep_step_delay: Duration::from_millis(2),
+            max_exit_record_count: seed % 5 * 2,
             ..KernelConfig::default()
         };
         if seed % 3 == 1 {

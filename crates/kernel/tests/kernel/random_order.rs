@@ -61,6 +61,7 @@ impl Simulation {
             max_slice_event_count: random.random_range(1..8),
             flow_credit_bytes: [1 << 20, 1 << 20, 1000, 1][random.random_range(0..4)],
             sweep_step_row_count: if random.random() { 1 } else { 128 },
+            exit_retention: Duration::from_secs(seed % 3 * 5),
             ..KernelConfig::default()
         };
         let mut client = Client::with_config(UNRELATED_SHARDS[1], config);

@@ -105,6 +105,8 @@ define_settings! {
     client_quota_mib: NonZeroU32 = const { NonZeroU32::MAX },
     /// Most live descendants of one component in a shard [default: 65536]
     max_descendant_count: NonZeroU32 = const { NonZeroU32::new(65_536).unwrap() },
+    /// How long a terminated component's reason, logs and history are kept [default: 3600]
+    exit_retention_s: u32 = 3600,
     /// Decoded rows of all shards that the node leads, in MiB [default: 32]
     row_cache_mib: NonZeroU16 = const { NonZeroU16::new(32).unwrap() },
     /// Block cache of the state store, in MiB [default: 48]

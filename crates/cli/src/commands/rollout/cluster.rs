@@ -105,6 +105,20 @@ impl Cluster<'_> {
         self.connection.apply_timeout(self.operator.list_components()).await
     }
 
+    /// A component is also unlisted once its exit record is collected, but can then still be inspected.
+    async fn count_lost_components(self, unlisted_components: Vec<ComponentId>) -> Result<u32> {
+        let inspections = stream::iter(unlisted_components).map(|component| {
+            self.connection.apply_timeout(async move {
+                match self.operator.get_component(component).await {
+                    Err(Error::Refused(RequestError::NotFound { .. })) => Ok(1),
+                    details => details.map(|_| 0),
+                }
+            })
+        });
+        let counts: Vec<u32> = inspections.buffered(MAX_BATCH_SIZE as usize).try_collect().await?;
+        Ok(counts.into_iter().sum())
+    }
+
     /// Returns the targets that the rollout has upgraded, whether or not their batch was recorded.
     pub async fn find_upgraded_targets(
         self,
@@ -115,11 +129,12 @@ impl Cluster<'_> {
         let mut summaries: HashMap<ComponentId, _> =
             summaries.map(|summary| (summary.component, summary)).collect();
         // A failed upgrade can have succeeded for another driver.
-        let lost_targets = targets.iter().filter(|TargetStatus { target, outcome }| {
+        let unlisted_targets = targets.iter().filter(|TargetStatus { target, outcome }| {
             matches!(outcome, Some(TargetOutcome::Upgraded | TargetOutcome::Failed { .. }))
                 && !summaries.contains_key(&target.component)
         });
-        let loss_count = lost_targets.count() as u32;
+        let unlisted_components = unlisted_targets.map(|status| status.target.component).collect();
+        let loss_count = self.count_lost_components(unlisted_components).await?;
         let candidates = targets.iter().filter_map(|status| {
             let TargetStatus { target, ref outcome } = *status;
             let summary = summaries.remove(&target.component)?;
