@@ -31,10 +31,12 @@ open bugs.
 - [What the safety changes of 0.2 cost](design/cost-of-safety.md)
 - [Costly requests of tokens that can change nothing](design/costly-requests.md)
 - [Dashboard and call latency](design/dashboard.md)
+- [One decision for several escrows](design/decisions.md)
 - [Faults and membership changes on real machines](design/degraded-machines.md)
 - [The cost of a delivery, and a profile-guided build](design/delivery-cost.md)
 - [Quotas that fit the disk](design/disk-limits.md)
 - [A delivery that deposes every leader](design/election-livelock.md)
+- [Exit records are collected, and two bits remain](design/exit-records.md)
 - [Where the time of a failover goes](design/failover-time.md)
 - [False channel items](design/false-channel-items.md)
 - [A hub's packets, and bulk data on a link](design/fan-in.md)

@@ -36,3 +36,6 @@ The handler is built in, like that of `retry_on_upgrade`, so the deadline cannot
 
 One promise and one timer row for each decision, and one subscription for each shard with an escrow. `settle_trade` in the example keeps its messages, so the benchmark is
 comparable with 0.3; `settle_trade_within` shows the pattern.
+
+The built-in handler had one cost that was not foreseen: a rebuild of unchanged source now adds a handler, so the upgrade that confirms an old module's hidden types counted as a change, and was refused.
+The upgrade check therefore does not report that addition.

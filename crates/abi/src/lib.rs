@@ -55,5 +55,8 @@ pub const RESTORE_HANDLER: &str = "vatwork:on_restore";
 /// The kernel passes any other outcome to that resolver.
 pub const RETRY_HANDLER: &str = "vatwork.retry_on_upgrade";
 
+/// The name of the Rust SDK's handler that aborts a decision at its deadline.
+pub const DECISION_HANDLER: &str = "vatwork.abort_decision";
+
 /// Number of a component's version: 1 after spawn, plus 1 for each committed upgrade.
 pub type Incarnation = u32;

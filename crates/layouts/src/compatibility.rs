@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use vatwork_abi::{Durability, KindSpec, RESTORE_HANDLER, SchemaOwner, layout::Type};
+use vatwork_abi::{
+    DECISION_HANDLER, Durability, KindSpec, RESTORE_HANDLER, SchemaOwner, layout::Type,
+};
 
 use crate::{
     Budget, TooComplex,
@@ -59,7 +61,11 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, RecordLayouts)> {
         verdict.describe_schema_changes(owner, check)?;
         changed_owners.extend((verdict.changes.len() > change_count).then_some(owner));
     }
-    for owner in new.iter_owners().filter(|owner| old.find_schema(owner).is_none()) {
+    // A rebuild of unchanged source adds this handler of the SDK.
+    let sdk_handler = SchemaOwner::Handler(DECISION_HANDLER.into());
+    for owner in
+        new.iter_owners().filter(|owner| old.find_schema(owner).is_none() && **owner != sdk_handler)
+    {
         verdict.changes.push(format!("{owner} is added"));
         changed_owners.push(owner);
     }

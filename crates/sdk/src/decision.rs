@@ -19,7 +19,7 @@ use crate::{
 };
 
 pub(crate) static DEADLINE_HANDLER: HandlerEntry = HandlerEntry {
-    name: "vatwork.abort_decision",
+    name: abi::DECISION_HANDLER,
     context: RecordType::of::<AbortResolver>(),
     describe_outcomes: <()>::describe_outcomes,
     has_receiver: false,
