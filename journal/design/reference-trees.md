@@ -60,6 +60,33 @@ shards, but until it ends an older component's timers query them all anyway.
 
 Both scans skip a component's other rows with one seek. With 100,000 references to 25 components, the holding shard reads fewer than 2,000 rows.
 
+## Measurements
+
+In the kernel's test harness, a session spawned 200 contracts one after another. Each set a deadline, was kept and monitored by components in two other shards, and was
+terminated. The figures are for one contract, with everything that it caused, as 0.3 → this design. They include the new order of proofs and idempotency keys.
+
+| Shards | Deadline | Items | Frames | Writes | Log bytes |
+|---|---|---|---|---|---|
+| 3 | Cancelled | 24 → 27 | 17 → 17 | 165 → 175 | 4,962 → 5,092 |
+| 3 | Reached | 24 → 31 | 25 → 21 | 170 → 192 | 5,070 → 5,361 |
+| 80 | Cancelled | 27 → 31 | 21 → 21 | 176 → 192 | 4,973 → 5,166 |
+| 80 | Reached | 27 → 37 | 227 → 27 | 228 → 218 | 5,682 → 5,506 |
+
+No node of a terminated contract remained. With real processes, a timer took 12 packets on 3 shards and 19 on 40. An empty shard's outage made four timers at most 9 ms late.
+
+`vatwork bench settlement --scale 0.05 --rate 1500 --nodes 6 --shards 20` ran three times with each build, alternately, on 32 cores with a load average of 100 to 200.
+Every run passed the checker. Under that load the times show little.
+
+| | 0.3 | This design, with the new order of proofs |
+|---|---|---|
+| Log bytes for each message | 2,959; 3,016; 2,975 | 2,241; 3,100; 3,075 |
+| Packets for each message | 2.1; 2.8; 3.1 | 1.5; 2.8; 2.8 |
+| CPU µs for each message | 962; 1,051; 1,090 | 748; 1,120; 1,077 |
+| Median latency, ms | 36; 17; 13 | 67; 19; 18 |
+
+The first run of this design lasted twice as long, so its figures for each message are not comparable. In the other two pairs the log grew by 3%. The median was higher
+in all three pairs. Whether that is the load or the change is unresolved, and needs a quiet machine and 80 shards.
+
 ## What it costs elsewhere
 
 - An outage stops the ordered timers of the components that the shard references. [That is inherent](../../docs/limits.md#timers-during-an-outage).
