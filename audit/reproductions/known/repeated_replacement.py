@@ -66,6 +66,9 @@ def reproduce():
     cluster.stop_node(survivors[0])
     cluster.start_node(survivors[0])
     time.sleep(5)
+    # A sole voter on a copied directory does not lead by itself.
+    print(cluster.run_command("cluster", "vouch", survivors[0], "--accept-data-loss"))
+    time.sleep(3)
     cluster.print_status()
     print(result := cluster.run_command(*command))
     has_timeout = "did not answer" in result.stderr
