@@ -6,6 +6,8 @@ use vatwork_types::{NodeId, control::ControlRequest, format::FormatVersion};
 
 use crate::fixture::{Fixture, create_bootstrap};
 
+const CURRENT: u8 = FormatVersion::CURRENT.0;
+
 /// Returns the cluster version afterwards.
 fn report_version(fixture: &mut Fixture, node: u32, version: u8) -> u8 {
     fixture
@@ -17,30 +19,30 @@ fn report_version(fixture: &mut Fixture, node: u32, version: u8) -> u8 {
 #[test]
 fn version_rises_to_the_newest_that_every_node_supports_and_never_falls() {
     let mut fixture = Fixture::new(create_bootstrap(1..=3, 3));
-    assert_eq!(report_version(&mut fixture, 1, 5), 3);
-    assert_eq!(report_version(&mut fixture, 2, 4), 3);
+    assert_eq!(report_version(&mut fixture, 1, CURRENT + 2), CURRENT);
+    assert_eq!(report_version(&mut fixture, 2, CURRENT + 1), CURRENT);
     // Node 2 is rolled back, and node 4 joins with the old build.
-    assert_eq!(report_version(&mut fixture, 2, 3), 3);
-    assert_eq!(report_version(&mut fixture, 4, 3), 3);
+    assert_eq!(report_version(&mut fixture, 2, CURRENT), CURRENT);
+    assert_eq!(report_version(&mut fixture, 4, CURRENT), CURRENT);
     fixture.replace_leader();
-    assert_eq!(report_version(&mut fixture, 3, 4), 3);
-    assert_eq!(report_version(&mut fixture, 2, 4), 3);
-    assert_eq!(report_version(&mut fixture, 4, 4), 4);
+    assert_eq!(report_version(&mut fixture, 3, CURRENT + 1), CURRENT);
+    assert_eq!(report_version(&mut fixture, 2, CURRENT + 1), CURRENT);
+    assert_eq!(report_version(&mut fixture, 4, CURRENT + 1), CURRENT + 1);
     assert!(fixture.map.format.upgraded_nodes.keys().eq(&[NodeId(1)]));
-    assert_eq!(report_version(&mut fixture, 4, 3), 4);
+    assert_eq!(report_version(&mut fixture, 4, CURRENT), CURRENT + 1);
     fixture.replace_leader();
 }
 
 #[test]
 fn version_waits_for_a_node_that_is_down_although_it_was_upgraded() {
     let mut fixture = Fixture::new(create_bootstrap(1..=3, 3));
-    report_version(&mut fixture, 3, 4);
+    report_version(&mut fixture, 3, CURRENT + 1);
     fixture.report_unreachable(NodeId(3), false);
-    report_version(&mut fixture, 1, 4);
-    assert_eq!(report_version(&mut fixture, 2, 4), 3);
+    report_version(&mut fixture, 1, CURRENT + 1);
+    assert_eq!(report_version(&mut fixture, 2, CURRENT + 1), CURRENT);
     fixture.run_for(Duration::from_secs(5));
-    assert_eq!(fixture.map.format.version.0, 3);
-    assert_eq!(report_version(&mut fixture, 3, 4), 4);
+    assert_eq!(fixture.map.format.version.0, CURRENT);
+    assert_eq!(report_version(&mut fixture, 3, CURRENT + 1), CURRENT + 1);
 }
 
 #[test]
@@ -48,7 +50,7 @@ fn held_version_rises_only_after_its_release() {
     let mut fixture = Fixture::new(create_bootstrap(1..=3, 3));
     fixture.execute_request(ControlRequest::HoldVersion { is_held: true });
     fixture.replace_leader();
-    (1..=3).for_each(|node| assert_eq!(report_version(&mut fixture, node, 4), 3));
+    (1..=3).for_each(|node| assert_eq!(report_version(&mut fixture, node, CURRENT + 1), CURRENT));
     fixture.execute_request(ControlRequest::HoldVersion { is_held: false });
-    assert_eq!(fixture.map.format.version.0, 4);
+    assert_eq!(fixture.map.format.version.0, CURRENT + 1);
 }
