@@ -43,6 +43,11 @@ once the blocked records alone exceed the bound. The task runs at most once a se
 
 Exits from earlier releases are in no queue. A background scan of `components`, with a stored cursor, adds them.
 
+## Result
+
+On three real nodes with a quota of 32 MiB, where 0.3 traps after 32,750 exits, a spawner completed all 50,000 and continued. A backup grew by 6 bytes for each exit, retained records included.
+
 ## Left open
 
 A spawn with an idempotency key keeps its row in `keyed_spawns`. Listings still read up to 10,000 records in each shard.
+A rollout tells a collected target from a lost one by inspecting it, and no longer sees its traps.

@@ -30,6 +30,8 @@ Each seed draws its own weights for the operations, and disables some. With unif
 
 80 seeds take about 4 s, and apply the timers' rules 25,000 times and the proofs' 1,700 times.
 
+With flushes, every rule holds for seeds 0 to 2,899.
+
 A wrong guess: the first runs reported lost messages. The guest had exited in a delivery that sent to an unresolved promise, which traps. It now treats any trap as an error of the test.
 
 Not covered: sessions as senders, termination by an `Admin`, upgrade rejections, and a timer's order with messages that were sent to promises.
