@@ -15,6 +15,9 @@ An outcome that arrives is stored. Every limit acts on the delivery that produce
 | Deferred or from a tail call | Stored. The producer is slowed once the client stores more than the fullest disk has available. | A rollback would skip the credit after a committed debit, because of a client's storage. |
 | From another shard | The same. | The producer does not know the client's usage. |
 
+The first version rolled back the result that would cross the quota. A client with only large results then never exceeded it, so its new calls were still admitted, and each spent its key on a rejection.
+Two reproductions showed that. The crossing result is now stored, so later commands are refused before they are saved.
+
 The first plan had the session's shard defer the channel items that carry large outcomes. A channel is FIFO, so one client would then have stopped all traffic from that peer, proofs included, until its keys expired.
 Pausing the whole component, as its own growth does, has that fault on a smaller scale.
 

@@ -14,10 +14,11 @@ CALL_COUNT, RESULT_BYTES, TIMEOUT_S = 40, 150_000 if IS_CONTROL else 500_000, 5
 
 
 def reproduce():
-    module, cluster = build_module("party"), Cluster(node_flags=["--client-quota-mib", "4"])
-    cluster.deploy_component("party", module)
+    module, cluster = build_module("party"), Cluster(shard_count=2, node_flags=["--client-quota-mib", "4"])
+    # In the session's shard, the calls above the quota would be rolled back.
+    cluster.deploy_component("party", module, shard=2)
     cluster.deploy_component("other", module)
-    session = Client(cluster.config_path, timeout_s=TIMEOUT_S).open_session()
+    session = Client(cluster.config_path, timeout_s=TIMEOUT_S).open_session(shard=1)
     party, other = session.import_name("party"), session.import_name("other")
 
     def call_with_key(number):

@@ -1,7 +1,7 @@
 # test: pass
 """A Python session's pipelined calls to one component must run in order and without gaps.
 
-Four default sessions overload the component. The control sets `sheds_load=False`.
+Four default sessions overload the component. The control's calls do no work.
 """
 
 import contextlib
@@ -16,16 +16,13 @@ SESSION_COUNT = 4
 def reproduce():
     module, cluster = build_module("party"), Cluster()
     cluster.deploy_component("party", module)
-    parties = [
-        cluster.connect_client().open_session(sheds_load=not IS_CONTROL).import_name("party")
-        for _ in range(SESSION_COUNT)
-    ]
+    parties = [cluster.connect_client().open_session().import_name("party") for _ in range(SESSION_COUNT)]
     calls, refused = {}, []
     for number in range(2400):
         time.sleep(0.003)
         # A refusal that is raised here is visible to the application before its next call, and does not count.
         with contextlib.suppress(errors.OverloadedError):
-            arguments = {"number": number, "work_bytes": 8_000_000, "result_bytes": 0}
+            arguments = {"number": number, "work_bytes": 0 if IS_CONTROL else 8_000_000, "result_bytes": 0}
             calls[number] = parties[number % SESSION_COUNT].start_call("append_number", **arguments)
     for number, call in calls.items():
         try:

@@ -86,8 +86,8 @@ impl Kernel {
         self.check_client_quota(client_bytes).and(self.check_session_quota(session))
     }
 
-    /// Returns the rejection that rolls back the delivery of the head of `lane`, if that answers a session of this
-    /// shard with more than its client can store. `abort` is the delivery's own rejection. Only a call's first
+    /// Returns the rejection that rolls back the delivery of the head of `lane`, if that gives a large result to a
+    /// session of this shard whose client is above its quota. `abort` is the delivery's own rejection. Only a call's first
     /// delivery can be refused, because a later one may have to complete what an earlier one has committed.
     pub(crate) fn refuse_large_result(
         &mut self,
@@ -112,10 +112,10 @@ impl Kernel {
         self.store
             .get(SessionKey(session))
             .filter(|_| promise.is_none_or(|id| id == reply.promise))?;
-        let client_bytes = self.update_account(session).client_total + result_bytes as u64;
+        let client_bytes = self.update_account(session).client_total;
         let cause = self.check_client_quota(client_bytes).err()?;
         Some(create_failure(&format!(
-            "the call was rolled back, since with its result_bytes={result_bytes} {cause}"
+            "the call with result_bytes={result_bytes} was rolled back: {cause}"
         )))
     }
 

@@ -174,7 +174,7 @@ fn settle_numbered_calls(spaces: Vec<DiskSpace>) -> (Client, (Process, Command),
 }
 
 #[test]
-fn call_whose_result_would_exceed_the_quota_is_rolled_back_with_a_definite_rejection() {
+fn saved_call_with_a_large_result_above_the_quota_is_rolled_back_with_a_definite_rejection() {
     for spaces in [
         vec![DiskSpace::default()],
         vec![create_full_disk(), DiskSpace::default(), DiskSpace::default()],
@@ -267,21 +267,10 @@ fn run_counter(guest: &mut Guest, event: Event) -> GuestResult {
     Ok(Completion::Return(result))
 }
 
-/// Stores small results from the target of `call` until a command is refused.
-fn exceed_quota(client: &mut Client, process: &mut Process, call: &Command) {
-    let small_call = create_call(Slot(call.get_target().unwrap()), "add", 0);
-    let mut responses = (0..1000).map(|_| process.run_command(client, None, small_call.clone()));
-    assert_invalid(
-        responses.find(|response| !is_fulfilled(response)).unwrap(),
-        "client_quota_bytes",
-    );
-}
-
 #[test]
 fn numbered_commands_past_the_quota_are_refused_without_growth() {
     let (mut client, (mut process, call), responses) =
         settle_numbered_calls(vec![DiskSpace::default()]);
-    exceed_quota(&mut client, &mut process, &call);
     let byte_count = sum_bytes(&mut client);
     assert!(byte_count > QUOTA_BYTES);
     for _ in 0..100 {
@@ -455,7 +444,6 @@ fn large_messages_count_even_if_their_session_closes_before_they_arrive() {
 fn quota_refuses_the_rest_of_a_chain_even_after_results_are_discarded() {
     let (mut client, (mut process, call), responses) =
         settle_numbered_calls(vec![DiskSpace::default()]);
-    exceed_quota(&mut client, &mut process, &call);
     let refused_sequence = process.next_sequence;
     process.options.chain_start = refused_sequence;
     assert_invalid(process.run_command(&mut client, None, call.clone()), "client_quota_bytes");
