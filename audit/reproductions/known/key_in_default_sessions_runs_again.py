@@ -2,8 +2,8 @@
 # test: pass --redeploy
 """Processes of one client repeat an idempotency key in sessions without a key, in each shard. The call must run once.
 
-With `--redeploy` the name is deployed again before each repeat: in its shard, in another, and in any. In the control
-all processes open one session by its key.
+With `--redeploy` the name is deployed again before each repeat: in its shard, in another, and by default.
+In the control all processes open one session by its key.
 """
 
 import sys
@@ -26,15 +26,15 @@ def reproduce():
     component = cluster.deploy_component("counter", COUNTER_V1, 1)["component"]
     send_payment(cluster, 2)
     total = 0
-    for placement in [("--shard", 1), ("--shard", 3), ()]:
+    for placement in [("--shard", 1), ("--shard", 3), *[()] * 4]:
         if "--redeploy" in sys.argv:
             total += cluster.call_method("counter", "get")
             cluster.query_json("terminate", "counter")
             deployment = cluster.query_json("deploy", "counter", COUNTER_V1, "--replaces", component, *placement)
             component = deployment["component"]
+            assert placement or component.startswith("c3."), f"{component=} is not in the shard of its keys"
         for shard in (1, 2, 3):
             send_payment(cluster, shard)
-    assert component.startswith("c3." if "--redeploy" in sys.argv else "c1."), component
     total += cluster.call_method("counter", "get")
     return total != 5, f"one idempotency key left {total=}, expected=5"
 

@@ -150,7 +150,7 @@ impl Arguments {
             None if self.dedicated => {
                 operator.create_shard(&format!("deploy {}", self.name), true).await?
             }
-            None => operator.get_client().get_topology().choose_shard()?,
+            None => operator.choose_shard(self.replaces).await?,
         })
     }
 }

@@ -13,8 +13,9 @@ use super::Operator;
 use crate::{Error, Result};
 
 impl Operator {
-    /// The shard of a `predecessor` that has keys, since a successor there needs no copy of them.
-    pub(super) async fn choose_shard(&self, predecessor: Option<ComponentId>) -> Result<ShardId> {
+    /// The default shard of a deployment: that of a `predecessor` that has idempotency keys, since a
+    /// successor there needs no copy of them, or else a random one.
+    pub async fn choose_shard(&self, predecessor: Option<ComponentId>) -> Result<ShardId> {
         if let Some(predecessor) = predecessor
             && let Some(page) = self.read_key_page(predecessor, None).await?
             && !page.keys.is_empty()
