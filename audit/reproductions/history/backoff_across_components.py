@@ -30,7 +30,7 @@ async def judge_run():
         for name, shard in (("caller", 1), ("hub", 2), ("backend", 2)):
             await cluster.query_json("deploy", name, module, "--shard", shard)
         for _ in range(HUB_UPGRADE_COUNT):
-            await cluster.query_json("upgrade", "hub", module)
+            await cluster.query_json("upgrade", "hub", module, "--restart")
         await cluster.query_json(
             "call", "caller", "start_waiters", json.dumps({"hub": {"$ref": "root:hub"}, "count": WAITER_COUNT})
         )
@@ -38,7 +38,7 @@ async def judge_run():
         await cluster.query_json("call", "hub", "resolve_target", json.dumps({"target": {"$ref": "root:backend"}}))
         durations_s = []
         for name in ["hub", *["backend"] * BACKEND_UPGRADE_COUNT]:
-            await cluster.query_json("upgrade", name, module)
+            await cluster.query_json("upgrade", name, module, "--restart")
             durations_s.append(await measure_recovery_s(cluster, "backend"))
             if durations_s[-1] > 2 * MAX_DURATION_S:
                 break
