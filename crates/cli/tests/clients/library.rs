@@ -236,14 +236,15 @@ async fn invalid_call_does_not_block_its_session() {
     let catalog =
         SessionPool::with_options(&client, options).get_named_root("target").await.unwrap();
     let forged = catalog.get_session().restore_reference("object:1.999".parse().unwrap());
-    for (call, expected_cause) in [
-        (catalog.call::<()>("echo_value", &Echo { value: foreign_root }), "belongs to session"),
-        (catalog.call("echo_value", &Echo { value: forged }), "object:1.999"),
-        (catalog.call("echo_value", &Echo { value: "x".repeat(1 << 20) }), "body_bytes"),
-        (catalog.call("echo_value", &Echo { value: 1 }), "cannot decode the result"),
-    ] {
+    // Each refusal is read before the next call, which would otherwise be refused as its successor.
+    let expect_error = async |call: vatwork_client::Pending<()>, expected_cause| {
         assert_contains(&call.await.unwrap_err().to_string(), expected_cause);
-    }
+    };
+    let method = "echo_value";
+    expect_error(catalog.call(method, &Echo { value: foreign_root }), "belongs to session").await;
+    expect_error(catalog.call(method, &Echo { value: forged }), "object:1.999").await;
+    expect_error(catalog.call(method, &Echo { value: "x".repeat(1 << 20) }), "body_bytes").await;
+    expect_error(catalog.call(method, &Echo { value: 1 }), "cannot decode the result").await;
     let value = "x".repeat(1_000_000);
     let calls: Vec<_> =
         (0..40).map(|_| catalog.call::<String>("echo_value", &Echo { value: &value })).collect();
