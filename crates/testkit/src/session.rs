@@ -95,7 +95,10 @@ impl TestCluster {
     }
 
     pub(crate) fn run_operation(&mut self, operation: SessionOperation) -> Option<Response> {
+        let is_import = matches!(operation, SessionOperation::Import(_));
         let request_id = self.start_operation(operation);
+        // An import waits for the component's shard if the session's is not in its reference tree.
+        while is_import && !self.session.responses.contains_key(&request_id) && self.run_step() {}
         self.session.responses.remove(&request_id)
     }
 

@@ -39,7 +39,7 @@ use crate::{
     storage::{
         KeyRange,
         rows::{Entry, Referent, Session, SessionDetails},
-        schema::{EntryKey, KeyedUseKey, SessionDetailsKey, SessionKey},
+        schema::{EntryKey, ImportNameKey, KeyedUseKey, SessionDetailsKey, SessionKey},
     },
     transaction::describe_unknown_name,
 };
@@ -197,7 +197,9 @@ impl Kernel {
                     return Err(results::create_stale_target_error());
                 }
                 let request = ImportRequest { context, session: id, identity };
-                let is_member = (identity.get_receiver())
+                // The shard is in the tree of a held reference, unless that is dissolved.
+                let is_held = self.store.get(ImportNameKey(identity, session)).is_some();
+                let is_member = (identity.get_receiver().filter(|_| !is_held))
                     .is_none_or(|component| self.join_reference_tree(component, request));
                 Ok(is_member.then(|| self.import_identity(session, identity)))
             }

@@ -57,6 +57,8 @@ fn tables_and_disk_use_return_to_their_baseline_after_300_upgrades() {
     // Each upgrade adds to the component's history, so the baseline has the same upgrades.
     let [baseline, actual] = [0, 3].map(|item_count| {
         let (mut cluster, [holder, owner]) = create_probes();
+        // Leaving a reference tree uses the channel to its host, so the baseline needs that too.
+        cluster.call(owner.run(vec![TailCall(holder, vec![])])).unwrap();
         for _ in 0..300 {
             for serial in 0..item_count {
                 let import = cluster.call(owner.create_item(serial)).unwrap();
