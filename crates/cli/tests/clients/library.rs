@@ -149,7 +149,8 @@ async fn cause_of_a_refusal_reaches_the_command_line_http_and_metrics() {
     // Each session has a limit of its own, so it takes many to fill the target's queue.
     let mut sessions = Vec::new();
     'fill: loop {
-        let options = SessionOptions { shard: Some(component.shard), ..Default::default() };
+        let options =
+            SessionOptions { shard: Some(component.shard), sheds_load: true, ..Default::default() };
         let root = client.open_session(options).await.unwrap().import_name("target").await.unwrap();
         sessions.push(root.get_session().clone());
         let sends =
