@@ -269,6 +269,7 @@ open bugs.
 - [A repeated key ran on a name's next component](bugs/key-after-new-deployment.md)
 - [A repeated keyed call was a conflict after a release](bugs/key-conflict-after-release.md)
 - [A key expired in a former shard during its repeat](bugs/key-expires-in-former-shard.md)
+- [A key that the command line repeats runs again](bugs/key-of-command-line.md)
 - [A key that starts with U+0000 is deleted by `close`](bugs/key-with-leading-zero-byte.md)
 - [A keyed call waits for a predecessor that has no keys](bugs/keyless-predecessor.md)
 - [A new token silently lacked its application's keys](bugs/keys-lost-with-a-new-token.md)
@@ -383,6 +384,7 @@ open bugs.
 - [A retry loop on a relayed upgrade rejection never ended](bugs/relayed-upgrade-rejection.md)
 - [A manual session's release was ignored before the discard](bugs/release-before-discard.md)
 - [A release overtook a keyed call](bugs/release-overtakes-keyed-call.md)
+- [A call runs after the refusal of a released target](bugs/released-target-leaves-gap.md)
 - [A saved call was refused because its node had been removed](bugs/removed-node-refuses-saved-call.md)
 - [A rename inside a defaulted struct changed an idle record](bugs/renamed-field-in-default.md)
 - [A reopened session expired while its client was connected](bugs/reopened-session-timeout.md)
@@ -418,6 +420,7 @@ open bugs.
 - [A revocation does not reach a node that is cut off](bugs/revocation-and-partitions.md)
 - [The handler of an object that was revoked in its first delivery ran on the root](bugs/revoked-object-not-recorded.md)
 - [An audit record lost its token's label](bugs/revoked-token-label.md)
+- [A rollback of release 0.3 is undone by its repetition](bugs/rollback-of-release-0-3.md)
 - [`rollout rollback` undid too little, or too much](bugs/rollout-rollback.md)
 - [A soak passed without evidence](bugs/rollout-soak.md)
 - [A rollback misplaced a field between objects of the root's kind](bugs/root-kind-rollback.md)
@@ -460,6 +463,7 @@ open bugs.
 - [A suspended component refused its fix](bugs/suspended-default-blocks-upgrade.md)
 - [Two positional fields of one type can be swapped unseen](bugs/swapped-positional-fields.md)
 - [An upgrade changed the error that a tail call passes on](bugs/tail-call-errors.md)
+- [A tail call of release 0.3 reads as having had no effect](bugs/tail-call-of-release-0-3.md)
 - [Every shard keeps a row for each terminated tree](bugs/terminated-tree-records.md)
 - [Termination drops a failed handler that is queued](bugs/termination-drops-failed-handler.md)
 - [The testkit does not limit CPU time](bugs/testkit-cpu-limit.md)
