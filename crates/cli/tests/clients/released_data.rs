@@ -16,7 +16,8 @@ use vatwork_types::{NodeId, format::FormatVersion};
 use crate::{
     http::HttpClient,
     support::{
-        BINARY, CONDITION_TIMEOUT, TestCluster, assert_contains, expect_success, wait_until,
+        BINARY, CONDITION_TIMEOUT, TestCluster, assert_contains, expect_failure, expect_success,
+        wait_until,
     },
 };
 
@@ -210,7 +211,14 @@ fn assert_stores_continue(cluster: &TestCluster, version: FormatVersion) {
 
     assert_components_continue(cluster, version);
     let escrow: Value = serde_json::from_str(&read_recorded_file(cluster, "escrow.json")).unwrap();
-    cluster.run(&format!("call {} close --session desk", escrow["$ref"].as_str().unwrap()));
+    let mut name = escrow["$ref"].as_str().unwrap().to_owned();
+    if version < FormatVersion::V3 {
+        let refusal = cluster.execute(&format!("call {name} close --session desk"));
+        let message = String::from_utf8_lossy(&refusal.stderr).into_owned();
+        expect_failure(refusal, "was issued before 0.3");
+        name = message.split_once("use name=").unwrap().1.split(' ').next().unwrap().to_owned();
+    }
+    cluster.run(&format!("call {name} close --session desk"));
     assert_eq!(cluster.run("call bank get_balance"), "100");
     for probe in ["sender", "receiver"] {
         assert_eq!(take_observations(cluster, probe, 0), []);
