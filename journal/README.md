@@ -340,6 +340,7 @@ open bugs.
 - [A follower's proof runs before a join of its result](bugs/proof-before-join-of-follower.md)
 - [A proof ran before a join that held its contract's result](bugs/proof-before-join.md)
 - [A proof overtook a result in a fan-out or a third shard](bugs/proof-behind-results.md)
+- [A proof that waits for a join stops its receiver's deadlines](bugs/proof-stops-timer-of-join.md)
 - [Each proof doubled a component's multiplying retries](bugs/proofs-multiply-retries.md)
 - [Each proof rescanned its receiver's delayed rejections](bugs/proofs-rescan-rejections.md)
 - [Each cancelled await kept memory](bugs/python-cancelled-await.md)
