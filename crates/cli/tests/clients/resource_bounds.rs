@@ -13,12 +13,13 @@ fn start_cluster() -> TestCluster {
     cluster
 }
 
-/// The rows of all shards, except the permanent one that each end of a channel gets on first use.
+/// The rows of all shards, except the permanent one that each end of a channel gets on first use,
+/// and the one that a shard has for each component that it references.
 /// The command fails if a reference count is wrong.
 fn count_rows(cluster: &TestCluster) -> u64 {
     let report = cluster.run_json("recount");
-    report["row_count"].as_u64().unwrap()
-        - report["table_row_counts"]["channels"].as_u64().unwrap_or(0)
+    let count_table = |table: &str| report["table_row_counts"][table].as_u64().unwrap_or(0);
+    report["row_count"].as_u64().unwrap() - count_table("channels") - count_table("tree_nodes")
 }
 
 /// Back-off limits a rate, so a slow machine only makes the bound easier to meet.
@@ -76,4 +77,8 @@ fn row_count_returns_to_its_baseline_after_churn_and_upgrades() {
     }
     // The last 100 bundles remain, each with 5 rows at the owner and 10 at the peer.
     wait_until(|| count_rows(&cluster) == initial_row_count + 1_500);
+    // At most the trees of both components remain, each with a node in both shards.
+    wait_until(|| {
+        cluster.run_json("recount")["table_row_counts"]["tree_nodes"].as_u64() <= Some(4)
+    });
 }
