@@ -1,9 +1,11 @@
 # test: pass
+# test: pass --remote
 """Above the client's quota, new commands must fail with `Invalid`, and stored keys and releases must work.
 
 The trigger is 40 saved keyed calls whose outcomes total five times `client_quota_mib`. The control's total 1.5 times.
 """
 
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,9 +16,10 @@ CALL_COUNT, RESULT_BYTES, TIMEOUT_S = 40, 150_000 if IS_CONTROL else 500_000, 5
 
 
 def reproduce():
-    module, cluster = build_module("party"), Cluster(shard_count=2, node_flags=["--client-quota-mib", "4"])
-    # In the session's shard, the calls above the quota would be rolled back.
-    cluster.deploy_component("party", module, shard=2)
+    # In the session's shard, the calls above the quota are rolled back.
+    shard = 2 if "--remote" in sys.argv else 1
+    module, cluster = build_module("party"), Cluster(shard_count=shard, node_flags=["--client-quota-mib", "4"])
+    cluster.deploy_component("party", module, shard=shard)
     cluster.deploy_component("other", module)
     session = Client(cluster.config_path, timeout_s=TIMEOUT_S).open_session(shard=1)
     party, other = session.import_name("party"), session.import_name("other")

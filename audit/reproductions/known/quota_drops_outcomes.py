@@ -23,9 +23,12 @@ def reproduce():
     for number, call in calls.items():
         try:
             call.wait_for_result()
-        except errors.RejectionError:
+        except errors.RejectionError as rejection:
+            if "was rolled back" not in str(rejection):
+                return True, f"call {number=} got {rejection=}"
             dropped.add(number)
     committed = set(cluster.send_http(1, "/v1/components/party/call/list_numbers", token=token)[1]["result"])
+    assert committed, "no call committed"
     return dropped & committed, f"{len(dropped & committed)} of {len(committed)} committed calls got no result"
 
 
