@@ -4,9 +4,11 @@ import asyncio
 import itertools
 import json
 import random
+import re
 import time
 from collections.abc import Awaitable, Coroutine
 from pathlib import Path
+from typing import Any
 
 from vatwork import Client, errors
 
@@ -226,23 +228,26 @@ class Workload:
         """One HTTP session holds objects, waits for deferred answers and monitors every recorder."""
         generator, send_request = random.Random(f"{self.seed}/references"), self.http.send_until_answered
         session = "sessions/" + (await send_request("sessions", {}))[1]["session"]
-        roots = {}
-        for name in self.shards:
-            roots[name] = (
-                f"{session}/references/" + (await send_request(f"{session}/import/{name}"))[1]["result"]["$ref"]
-            )
+        roots = {name: (await send_request(f"{session}/import/{name}"))[1]["result"]["$ref"] for name in self.shards}
+
+        async def use_reference(name: str, operation: str, *arguments: Any, **options: Any) -> dict:
+            """The refusal of a name that a release before 0.3 has issued gives its replacement."""
+            _, response = await send_request(f"{session}/references/{name}/{operation}", *arguments, **options)
+            if match := re.search(r"use name=(\S+) instead", response.get("error", {}).get("message", "")):
+                return await use_reference(match[1], operation, *arguments, **options)
+            return response
 
         async def monitor_recorder(name: str) -> None:
-            _, response = await send_request(f"{roots[name]}/monitor", key=f"monitor-{name}", timeout_s=5)
+            response = await use_reference(roots[name], "monitor", key=f"monitor-{name}", timeout_s=5)
             self.client_promises.append({"id": name, "is_monitor": True, "response": response})
 
         async def hold_reference(identifier: str, root: str, delay_ms: int, is_durable: bool) -> None:
-            _, response = await send_request(f"{root}/call/create_ticket", {"id": identifier}, f"create-{identifier}")
+            response = await use_reference(root, "call/create_ticket", {"id": identifier}, f"create-{identifier}")
             name = response["result"]["$ref"]
             arguments = {"id": identifier, "is_durable": is_durable, "delay_ms": delay_ms}
-            _, response = await send_request(f"{root}/call/defer_answer", arguments, f"defer-{identifier}")
+            response = await use_reference(root, "call/defer_answer", arguments, f"defer-{identifier}")
             self.client_promises.append({"id": identifier, "is_monitor": False, "response": response})
-            _, response = await send_request(f"{session}/references/{name}/call/get_identity")
+            response = await use_reference(name, "call/get_identity")
             self.session_references.append({"id": identifier, "name": name, "response": response})
 
         monitors = [asyncio.create_task(monitor_recorder(name)) for name in roots]

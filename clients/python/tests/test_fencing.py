@@ -38,26 +38,16 @@ def test_processes_share_a_session_for_keyed_calls(cluster, client):
         last.call("increment", amount=1)
 
 
-def test_no_takeover_is_sent_to_a_node_that_reports_no_owners(cluster, client, monkeypatch):
-    request_session = client._request_session
-
-    def request_session_from_released_node(request, shard):
-        assert not request.session.HasField("take_over")
-        getattr(request, request.WhichOneof("body")).ClearField("process")
-        return request_session(request, shard)
-
-    monkeypatch.setattr(client, "_request_session", request_session_from_released_node)
-    # Later requests reach the current node unchanged, as they would after its upgrade.
-    counter = client.open_session().import_name(cluster.deploy_component("counter_v1"))
-    assert counter.call("increment", amount=1) == 1
-
-
-def test_session_without_an_owner_is_taken_over(cluster, client, monkeypatch):
+def test_open_without_a_process_is_refused_and_leaves_the_session_usable(
+    cluster, client, monkeypatch
+):
     name, key = cluster.deploy_component("counter_v1"), uuid.uuid4().hex
+    counter = client.open_session(key=key).import_name(name)
     with monkeypatch.context() as patch:
         patch.setattr("vatwork.client.generate_process_id", lambda: 0)
-        client.open_session(key=key, takes_over=False)
-    assert client.open_session(key=key).import_name(name).call("increment", amount=1) == 1
+        with pytest.raises(errors.InvalidRequestError, match="upgrade the client library"):
+            client.open_session(key=key, takes_over=False)
+    assert counter.call("increment", amount=1) == 1
 
 
 def test_keyed_call_with_an_expired_deadline_does_not_run(cluster, client):
