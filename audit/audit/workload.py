@@ -209,7 +209,12 @@ class Workload:
                 self.finish_operation(operation, "answered", {"result": await pending})
             except errors.VatworkError as error:
                 kind = type(error).__name__.removesuffix("Error").lower()
-                self.finish_operation(operation, "answered", {"error": {"kind": kind, "message": str(error)}})
+                # An upgrade from 0.2 refuses the session's names, and the calls that follow such a refusal.
+                has_old_name = "was issued before 0.3" in str(error)
+                status = "refused" if has_old_name or isinstance(error, errors.PredecessorRefusedError) else "answered"
+                self.finish_operation(operation, status, {"error": {"kind": kind, "message": str(error)}})
+                if has_old_name:
+                    roots[operation["component"]] = await asyncio.to_thread(session.import_name, operation["component"])
             window.release()
 
         async with asyncio.TaskGroup() as group:
