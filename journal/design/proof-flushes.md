@@ -48,8 +48,7 @@ One run each on real processes, with timers still polling. The machine was overl
 
 In the kernel's tests a proof takes the same items at 3 and at 80 shards.
 
-The simulator's `broadcast` isolation test failed for a few commits, at 43.1 ms against a limit of 41.6 ms, and then passed after unrelated changes.
-It had been at 42.1 ms against 43.5 ms, and 16 seeds had the same distribution before and after. Its seed 2 has almost no margin.
+The smaller frames shifted the timing of the simulator's `broadcast` offence, which had almost no margin. That led to the [overdraft pause](overdraft-pause.md).
 
 ## What the model did not show
 

@@ -18,6 +18,9 @@ pub const BYTE_COST_NS: u64 = 3;
 /// A spawn tree's tasks wait while it has written this much that is not yet applied. That much
 /// precedes another owner's commit, and the tree writes at most that much in each round trip.
 pub const WRITE_WINDOW_BYTES: u64 = 512 << 10;
+/// A single step can exceed that window. If other trees are writing too, its tree then pauses for this long after
+/// the commit, so that its frames and their commits leave before its next step.
+pub const OVERDRAFT_PAUSE: Duration = Duration::from_millis(3);
 /// For steps that write at least this much, the window is measured instead. It is between
 /// [`STEP_BYTES`] and the maximum, which lets a delivery with one body of any size commit at once.
 pub const BULK_STEP_BYTES: u64 = STEP_BYTES / 4;

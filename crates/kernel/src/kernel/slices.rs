@@ -75,7 +75,8 @@ impl Kernel {
         let unsealed_bytes = self.store.flush_changes();
         if unsealed_bytes == 0 && !self.channels.has_open_segments() {
             (self.is_commit_due, self.commit_deadline) = (false, None);
-            self.scheduler.release_batches(self.batch_number..=self.batch_number);
+            self.scheduler
+                .release_batches(self.batch_number..=self.batch_number, self.now.monotonic);
             return false;
         }
         let now = self.now.monotonic;
@@ -144,7 +145,7 @@ impl LeaderStateMachine for Kernel {
         self.set_time(now);
         self.store.handle_applied(batch_number);
         self.scheduler.get_bulk_window_mut().handle_applied(batch_number, now.monotonic);
-        self.scheduler.release_batches(0..=batch_number);
+        self.scheduler.release_batches(0..=batch_number, self.now.monotonic);
         if self.epoch_batch_number.take_if(|number| *number <= batch_number).is_some() {
             self.names = NameAllocator::new(self.store.get_header_mut().epoch);
             self.store.delete(ConfirmedEpochKey(()));

@@ -142,9 +142,14 @@ impl Scheduler {
     }
 
     /// The writes of these batches are applied, or were never made.
-    pub fn release_batches(&mut self, batch_numbers: RangeInclusive<u64>) {
-        for (task, owners) in self.write_windows.release_batches(batch_numbers) {
-            self.run_queue.wake_task(task, || owners);
+    pub fn release_batches(&mut self, batch_numbers: RangeInclusive<u64>, now: MonotonicTime) {
+        for (task, owners, has_pause) in self.write_windows.release_batches(batch_numbers) {
+            match has_pause {
+                true => {
+                    self.run_queue.wake_task_at(task, now + crate::tuning::OVERDRAFT_PAUSE, owners)
+                }
+                false => self.run_queue.wake_task(task, || owners),
+            }
         }
     }
 

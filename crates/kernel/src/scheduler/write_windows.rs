@@ -33,6 +33,8 @@ pub struct WriteWindows {
     charges: VecDeque<Charge>,
     /// Each root whose window is full, with those of its tasks that have been set aside.
     full_windows: BTreeMap<Root, BTreeMap<Task, Owners>>,
+    /// Each root with an unapplied step that exceeds a whole window, and whether another root has written since.
+    overdrawn_roots: BTreeMap<Root, bool>,
 }
 
 fn get_root(task: Task, owners: &[ComponentId]) -> Root {
@@ -50,6 +52,12 @@ impl WriteWindows {
         let root = get_root(task, owners);
         if byte_count == 0 || root == HolderId::KERNEL {
             return false;
+        }
+        for (overdrawn_root, is_contended) in &mut self.overdrawn_roots {
+            *is_contended |= *overdrawn_root != root;
+        }
+        if byte_count >= WRITE_WINDOW_BYTES {
+            self.overdrawn_roots.entry(root).or_default();
         }
         // Bulk data fills the window when it reaches the measured size, whether smaller or larger.
         let byte_count = match byte_count >= BULK_STEP_BYTES {
@@ -78,11 +86,11 @@ impl WriteWindows {
     }
 
     /// Ends the charges of the batches in `batch_numbers`, which must be the first or the last ones.
-    /// Returns the tasks that can run again.
+    /// Returns the tasks that can run again, each with whether it first pauses for an overdraft.
     pub fn release_batches(
         &mut self,
         batch_numbers: std::ops::RangeInclusive<u64>,
-    ) -> impl Iterator<Item = (Task, Owners)> {
+    ) -> Vec<(Task, Owners, bool)> {
         let is_released = |charge: &mut Charge| batch_numbers.contains(&charge.batch_number);
         while let Some(Charge { root, byte_count, .. }) =
             self.charges.pop_front_if(is_released).or_else(|| self.charges.pop_back_if(is_released))
@@ -97,7 +105,14 @@ impl WriteWindows {
         let has_room = |root: &Root, _: &mut _| {
             self.unapplied_bytes.get(root).is_none_or(|bytes| *bytes < WRITE_WINDOW_BYTES)
         };
-        self.full_windows.extract_if(.., has_room).flat_map(|(_, tasks)| tasks)
+        let mut released_tasks = Vec::new();
+        for (root, tasks) in self.full_windows.extract_if(.., has_room) {
+            let has_pause = self.overdrawn_roots.remove(&root).unwrap_or(false);
+            released_tasks
+                .extend(tasks.into_iter().map(|(task, owners)| (task, owners, has_pause)));
+        }
+        self.overdrawn_roots.retain(|root, _| self.unapplied_bytes.contains_key(root));
+        released_tasks
     }
 }
 
@@ -125,8 +140,23 @@ mod tests {
         assert!(windows.hold_task(root, &owners));
         assert!(!windows.hold_task(bystander, &owners));
 
-        assert_eq!(windows.release_batches(0..=1).count(), 0);
-        assert_eq!(Vec::from_iter(windows.release_batches(3..=3).map(|(task, _)| task)), [root]);
+        assert_eq!(windows.release_batches(0..=1).len(), 0);
+        assert!(matches!(windows.release_batches(3..=3)[..], [(task, _, false)] if task == root));
         assert!(!windows.hold_task(root, &owners));
+    }
+
+    #[test]
+    fn overdraft_pauses_its_tree_only_if_another_has_written_meanwhile() {
+        for is_contended in [false, true] {
+            let (mut windows, [writer, bystander]) =
+                (WriteWindows::default(), [1, 2].map(create_task));
+            assert!(windows.add_bytes((writer, &[]), WRITE_WINDOW_BYTES, 1));
+            assert!(windows.hold_task(writer, &Owners::default()));
+            windows.add_bytes((bystander, &[]), is_contended.into(), 2);
+            assert!(
+                matches!(windows.release_batches(0..=1)[..], [(_, _, has_pause)] if has_pause == is_contended)
+            );
+            assert!(windows.overdrawn_roots.is_empty());
+        }
     }
 }
