@@ -11,3 +11,5 @@ So did a first attempt from a Python session without a key.
 **Open.** No fix was attempted. `create_claim` could treat that one session key like a session without one. Its hash is stored, so that change is simplest before 0.4 is released.
 
 **Test.** `known/key_of_command_line_runs_again`, an expected failure.
+
+**Fixed.** The session that the command implies now [shares the namespace](../design/keys-at-their-target.md) of the other default sessions.

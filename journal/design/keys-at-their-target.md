@@ -28,6 +28,8 @@ conflict in either design, since two programs can both use `order-17`. With ever
 `Message` is stored in four large tables, so it has no new field. A claim waits in `unsent_claims` under the reply's promise, and crosses a channel in `Item::KeyedMessage`. Messages to a promise wait
 in their sender's shard, so that one table covers them.
 
+The first version took every session key for a namespace. A model acting as tester ran one key twice, through HTTP and through `vatwork call`, whose implied session has a key that no caller chose.
+
 ## Retention
 
 A session counts its retention from the outcome, which the target does not learn. With the default idle timeout of 10 minutes, a call that is pending for longer would have been unprotected.

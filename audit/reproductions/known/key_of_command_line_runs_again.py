@@ -1,9 +1,5 @@
-# test: fail
-# test: fail --python
-# known issue: Lost data and wrong answers
-# trigger: One client uses an idempotency key with `vatwork call`, and also over HTTP or in a session without a key
-# effect: The call [runs twice](journal/bugs/key-of-command-line.md), because the command line has its own namespace.
-# avoid: Repeat a key through the interface that first sent it.
+# test: pass
+# test: pass --python
 """A keyed call that `vatwork call` repeats with the same token, and without `--session`, must run once.
 
 The first attempt uses HTTP, or with `--python` a session without a key. In the control it uses the command line too.

@@ -25,6 +25,21 @@ pub fn format_sessionless_key(component: ComponentId) -> String {
     format!("{SESSIONLESS_KEY_PREFIX}{component}")
 }
 
+/// The key of the session that `vatwork call` opens for `--session name`.
+pub fn format_command_line_key(name: &str) -> String {
+    format!("cli {name}")
+}
+
+/// The session name that `vatwork call --idempotency-key` implies.
+pub const DEFAULT_COMMAND_LINE_SESSION: &str = "default";
+
+/// Whether a caller has chosen `session_key`, which then is a namespace of idempotency keys.
+pub fn is_key_namespace(session_key: &str) -> bool {
+    !session_key.starts_with(SINGLE_USE_KEY_PREFIX)
+        && !is_sessionless_key(session_key)
+        && session_key != format_command_line_key(DEFAULT_COMMAND_LINE_SESSION)
+}
+
 pub fn is_sessionless_key(session_key: &str) -> bool {
     (session_key.strip_prefix(SESSIONLESS_KEY_PREFIX))
         .is_some_and(|text| text.parse::<ComponentId>().is_ok())

@@ -12,7 +12,7 @@ use vatwork_client::{
 };
 use vatwork_types::{
     ComponentId, TraceId,
-    session::{Command, RequestOptions},
+    session::{Command, DEFAULT_COMMAND_LINE_SESSION, RequestOptions, format_command_line_key},
 };
 
 use crate::{
@@ -68,7 +68,7 @@ enum Progress {
 /// A result is always printed as JSON, and with `--json` so is a failure.
 pub fn run(mut arguments: Arguments) -> Result<()> {
     if arguments.idempotency_key.is_some() {
-        arguments.session.get_or_insert_with(|| "default".into());
+        arguments.session.get_or_insert_with(|| DEFAULT_COMMAND_LINE_SESSION.into());
     }
     let mut progress = Progress::ReadingInput;
     let outcome = arguments.perform_call(&mut progress);
@@ -180,7 +180,7 @@ impl Arguments {
             Some(name) => {
                 let options = SessionOptions {
                     shard: None,
-                    key: Some(format!("cli {name}")),
+                    key: Some(format_command_line_key(name)),
                     idle_timeout: NAMED_SESSION_IDLE_TIMEOUT,
                     cleanup: Cleanup::Manual,
                     sheds_load: false,

@@ -4,7 +4,7 @@ use vatwork_abi::{Reason, Rejection};
 use vatwork_types::{
     keys::{KeyHash, UsedKey},
     request::{RequestError, Response},
-    session::{CommandId, SINGLE_USE_KEY_PREFIX, is_sessionless_key},
+    session::{CommandId, SINGLE_USE_KEY_PREFIX, is_key_namespace},
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -63,8 +63,7 @@ impl Kernel {
         let (shard, session) = (self.shard, self.get_session_id(holder));
         let client = self.get_session_details(holder).client;
         let Session { key: session_key, idle_timeout_s, .. } = self.get_session(holder);
-        let is_named =
-            !session_key.starts_with(SINGLE_USE_KEY_PREFIX) && !is_sessionless_key(session_key);
+        let is_named = is_key_namespace(session_key);
         // Stored rows depend on both formulas, so they must never change.
         let hash = xxh3_128(&encode(&(client, is_named.then_some(session_key), key)));
         let origin = xxh3_64(&encode(&(shard, session_key)));
