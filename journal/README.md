@@ -424,6 +424,7 @@ open bugs.
 - [The handler of an object that was revoked in its first delivery ran on the root](bugs/revoked-object-not-recorded.md)
 - [An audit record lost its token's label](bugs/revoked-token-label.md)
 - [A rollback of release 0.3 is undone by its repetition](bugs/rollback-of-release-0-3.md)
+- [A rollout cannot select an old module by its file](bugs/rollout-from-old-module.md)
 - [`rollout rollback` undid too little, or too much](bugs/rollout-rollback.md)
 - [A soak passed without evidence](bugs/rollout-soak.md)
 - [A rollback misplaced a field between objects of the root's kind](bugs/root-kind-rollback.md)
