@@ -368,6 +368,7 @@ open bugs.
 - [A delayed release, and a predecessor without a process ID](bugs/raw-grpc-races.md)
 - [Rebuilt 0.1 code retried for ever](bugs/rebuilt-retries.md)
 - [The recount took an early receipt for a second resolver](bugs/recount-misreads-receipt.md)
+- [`cluster recover` waits for the control group's restarted sole voter](bugs/recovery-waits-for-restarted-sole-voter.md)
 - [A voter that was created again could restart its shard empty](bugs/recreated-voter.md)
 - [A redelivered spawn to a promise escaped its tree](bugs/redelivered-pipelined-spawn.md)
 - [A redelivered spawn escaped its tree](bugs/redelivered-spawn.md)
