@@ -35,6 +35,29 @@ That does not distinguish a backlog from a hang.
 
 Resubscription is 13% slower in the first pair, and the log is 6% larger. Neither was profiled.
 
+A later commit, `2d74c9ed`, passed the checker in one run of that command on another such VM (seed 7103, 62 s of waiting for the host).
+Trades' median was 77.4 ms, and their worst p99 88 ms before the upgrade and 279 ms in it. A message took 1,602 µs, 3.86 packets and
+2,741 log bytes. The waiters resubscribed in 5.34 s, and the clean-up took 7.03 s.
+
+## Settlement under overload
+
+To repeat the starvation, both commits ran that command at once on one VM, with 8 CPUs each (`taskset -c 0-7` and `16-23`), seed 7103
+and a timeout of 150 s. There was one run each, and the host took no CPU time.
+
+| Seconds | `d5710650` | `2d74c9ed` |
+|---|---|---|
+| Hub upgraded | 5.8 | 14.2 |
+| Waiters resubscribed | 32 | 53 |
+| Clean-up finished | 40 | 57 |
+| The wave of upgrades | 23 | 14 |
+| From the end of the load until the audit logs are read | 4.5 | **Over 37: ended by the timeout** |
+| Checker | Passed | **No verdict** |
+
+0.3 completed 11,275 messages/s, with a trades' median of 768 ms and a slowest call of 45.5 s.
+
+**Both overloaded runs of the new code stopped in the same phase, and the cause is open.** That phase collects the last replies,
+probes forged names and starts the audit. The next step is to repeat the run without a timeout and see which calls are outstanding.
+
 ## Peaks on three nodes
 
 ```sh
