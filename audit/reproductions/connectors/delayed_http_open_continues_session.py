@@ -21,7 +21,8 @@ async def scenario():
         delayed_open = asyncio.create_task(cluster.send_request("sessions", {}, key="desk", node=gateway))
         await asyncio.sleep(1)
         session = (await cluster.get_result("sessions", {}, key="desk", node=leaders[1]))["session"]
-        root = f"sessions/{session}/references/{await cluster.import_root(f'sessions/{session}', 'ledger')}"
+        root_name = await cluster.import_root(f"sessions/{session}", "ledger", node=leaders[1])
+        root = f"sessions/{session}/references/{root_name}"
         await cluster.get_result(f"{root}/call/record", {"tag": "payment"}, key="invoice-17", node=leaders[1])
         if IS_CONTROL:
             cluster.resume_node(gateway)
