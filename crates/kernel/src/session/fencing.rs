@@ -5,7 +5,7 @@ use vatwork_types::{
     ProcessId,
     request::{RequestError, Response},
     session::{
-        MAX_TAKEOVER_SEQUENCE, RequestOptions, SINGLE_USE_KEY_PREFIX, SessionOperation,
+        CommandId, MAX_TAKEOVER_SEQUENCE, RequestOptions, SINGLE_USE_KEY_PREFIX, SessionOperation,
         TAKEOVER_SEQUENCE_GAP,
     },
 };
@@ -58,6 +58,21 @@ impl Kernel {
             self.set_automatic_cleanup(session, has_automatic_cleanup);
         }
         Ok(self.describe_session(session))
+    }
+
+    /// The answer to a request that waits for the result of `id` when that is discarded. A number from
+    /// before the owner's first one belongs to a process that the owner has fenced.
+    pub(super) fn create_discard_error(
+        &mut self,
+        session: HolderId,
+        id: &CommandId,
+    ) -> RequestError {
+        match (id, self.store.get(AutomaticCleanupKey(session)).copied()) {
+            (&CommandId::Sequence(sequence), Some(first_sequence)) if sequence < first_sequence => {
+                RequestError::SessionFenced { session: self.get_session_id(session) }
+            }
+            _ => RequestError::NoStoredResult,
+        }
     }
 
     /// Records whether a takeover can free the results of the owner's further commands. Only its key

@@ -394,7 +394,8 @@ impl Kernel {
         if let CommandState::Pending(subscription) = result.state {
             self.remove_subscription(subscription);
             if let Some(pending) = self.take_pending_reply(session, &id) {
-                self.answer_pending_reply(pending, Response::Refused(RequestError::NoStoredResult));
+                let error = self.create_discard_error(session, &id);
+                self.answer_pending_reply(pending, Response::Refused(error));
             }
         }
     }

@@ -165,3 +165,23 @@ fn takeover_frees_numbered_results_only_between_processes_with_automatic_cleanup
         assert_eq!(list_sessions(&mut client)[0].result_count, 4 - u64::from(is_freed));
     }
 }
+
+#[test]
+fn process_that_awaits_a_result_which_a_takeover_frees_is_told_that_it_is_fenced() {
+    let mut client = Client::new(1);
+    let (service, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "payments"), "key", 1);
+    let call = create_call(process.import_root(&mut client, component), "add", 1);
+    process.options.has_automatic_cleanup = true;
+    process.run_operation(&mut client, SessionOperation::KeepAlive);
+    client.call_method::<()>(service.admin, vatwork_abi::services::SUSPEND, ());
+    let request_id = process.send_command(&mut client, None, call);
+    client.run_until(|cluster| cluster.responses.contains_key(&request_id));
+
+    process.options.process = ProcessId(2);
+    let take_over =
+        SessionOperation::TakeOver { previous_owner: ProcessId(1), skips_sequences: true };
+    process.run_operation(&mut client, take_over);
+    let refusal = RequestError::SessionFenced { session: process.session };
+    assert_eq!(client.wait_for_response(request_id), Response::Refused(refusal));
+}
