@@ -400,6 +400,7 @@ open bugs.
 - [A repeated restore clears a shard that is in use](bugs/repeated-restore-clears-shard.md)
 - [A repeated `upgrade` or `rollback` took effect twice](bugs/repeated-upgrade.md)
 - [A replaced shard denied a keyed call that had run](bugs/replaced-shard-denies-keyed-call.md)
+- [Tests that the new mechanisms of 0.4 replaced](bugs/replaced-tests-of-0.4.md)
 - [A keyed call ran again after `replace-shards`](bugs/replacement-loses-keys.md)
 - [A sessionless keyed HTTP call ran again after `replace-shards`](bugs/replacement-loses-sessionless-keys.md)
 - [A dead letter of `replace-shards` could not reach its running recipient](bugs/replacement-refuses-live-recipient.md)
@@ -469,6 +470,7 @@ open bugs.
 - [Two positional fields of one type can be swapped unseen](bugs/swapped-positional-fields.md)
 - [An upgrade changed the error that a tail call passes on](bugs/tail-call-errors.md)
 - [A tail call of release 0.3 reads as having had no effect](bugs/tail-call-of-release-0-3.md)
+- [A takeover hid the fence from a waiting process](bugs/takeover-hides-fence.md)
 - [Every shard keeps a row for each terminated tree](bugs/terminated-tree-records.md)
 - [Termination drops a failed handler that is queued](bugs/termination-drops-failed-handler.md)
 - [The testkit does not limit CPU time](bugs/testkit-cpu-limit.md)

@@ -34,6 +34,11 @@ The measurements are from a 32-core machine with a load average of 100 to 250, s
 
 Builds and simulations run at a lower priority than real clusters, instead of before them.
 
+## Result
+
+A fresh clone of `0dcb847c` took 770 s on 32 cores with warm caches. The builds ended after 190 s, and the longest stage was the simulated tests, at 520 s.
+Beside other work, an earlier commit took 1,097 s. A whole run with cold caches was not timed.
+
 ## Options that lost
 
 - **Exporting `ROCKSDB_LIB_DIR` from the Makefile.** Cargo reruns the build script when the variable changes, so each plain
