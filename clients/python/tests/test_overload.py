@@ -9,12 +9,18 @@ from vatwork import errors
 from vatwork._window import MAX_QUEUE_DELAY_S, ClientBudget, Windows
 
 
+def acquire_permit(window, now):
+    window.check_capacity(now)
+    permit = window.issue_permit(now, 0)
+    permit.enter_window()
+    return permit
+
+
 def acquire_all_permits(windows, now, order_group, method="add"):
     permits, window = [], windows.get_window(now, order_group, method)
     with contextlib.suppress(errors.OverloadedError):
         while True:
-            window.check_capacity(now)
-            permits.append(window.issue_permit(now, 0))
+            permits.append(acquire_permit(window, now))
     return permits
 
 
@@ -35,7 +41,7 @@ def test_refusals_cut_the_limit_once_and_only_for_their_target_and_method():
 
 def test_delay_in_the_targets_queue_cuts_the_limit_in_proportion():
     window = Windows(ClientBudget(), sheds_load=True).get_window(0, 1, "add")
-    permits = [window.issue_permit(0, 0) for _ in range(1000)]
+    permits = [acquire_permit(window, 0) for _ in range(1000)]
     permits[-1].report_overload(10 * MAX_QUEUE_DELAY_S, errors.Overload("target_queue"), 0)
     assert window.get_limit(10 * MAX_QUEUE_DELAY_S) == pytest.approx(100)
 
@@ -49,8 +55,7 @@ def test_queue_in_the_client_is_kept_short_and_a_stall_refuses_nothing(offered_c
         now = time_ms / 1000
         for _ in range(offered_count):
             try:
-                window.check_capacity(now)
-                queue.append(window.issue_permit(now, 0))
+                queue.append(acquire_permit(window, now))
             except errors.OverloadedError:
                 refusal_count += 1
         for _ in range(0 if time_ms in stall_ms else min(10, len(queue))):

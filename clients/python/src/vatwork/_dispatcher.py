@@ -12,12 +12,12 @@ import math
 import threading
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator
-from concurrent.futures import Future
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from vatwork import errors
 from vatwork._chains import Chain
+from vatwork._waiters import Waiters
 from vatwork._window import Permit
 from vatwork.v1.gateway_pb2 import Refusal, Request, Response, ServerFrame
 from vatwork.v1.session_pb2 import AllocatedId, SessionRequest
@@ -75,26 +75,25 @@ class UnreadRefusals:
     """Counts a session's refused commands whose error the application has not received."""
 
     def __init__(self) -> None:
-        # Reentrant, because a signal handler may read a result.
-        self._lock = threading.RLock()
-        self._unread_count = 0
+        self._refused_count = self._read_count = 0
+        # Only for application threads. Reentrant, because a signal handler may read a result.
+        self._read_lock = threading.RLock()
         self._error: errors.VatworkError | None = None
 
     def record_refusal(self, submission: "Submission", error: errors.VatworkError) -> None:
         """Keeps the first `error`, unless a later one has an unknown outcome."""
-        with self._lock:
-            if not self._unread_count or error.is_outcome_unknown:
-                self._error = error
-            self._unread_count += 1
-            submission.unread_refusals = self
+        if self.find_error() is None or error.is_outcome_unknown:
+            self._error = error
+        self._refused_count += 1
+        submission.unread_refusals = self
 
     def record_read(self, submission: "Submission") -> None:
-        with self._lock:
+        with self._read_lock:
             refusals, submission.unread_refusals = submission.unread_refusals, None
-            self._unread_count -= refusals is not None
+            self._read_count += refusals is not None
 
     def find_error(self) -> errors.VatworkError | None:
-        return self._error if self._unread_count else None
+        return self._error if self._read_count < self._refused_count else None
 
 
 @dataclass(slots=True)
@@ -131,19 +130,13 @@ class Submission:
     attempt_count: int = 0
     is_acknowledged: bool = False
     outcome: Response | errors.VatworkError | None = None
-    _futures: dict[bool, Future[None]] = field(default_factory=dict)
-    """By `needs_outcome`. A future is costly, so it exists only while somebody waits."""
+    waiters: Waiters = field(default_factory=Waiters)
 
-    def find_future(self, needs_outcome: bool) -> Future[None] | None:
-        """Returns a future for the outcome or the acknowledgement, unless that has arrived."""
-        if self._has_arrived(needs_outcome):
-            return None
-        future: Future[None] = Future()
-        # Cancelling a task that awaits this future must not cancel it.
-        future.set_running_or_notify_cancel()
-        future = self._futures.setdefault(needs_outcome, future)
-        # The driver sets the state before it takes the futures, so no wake-up is lost.
-        return None if self._has_arrived(needs_outcome) else future
+    def has_outcome(self) -> bool:
+        return self.outcome is not None
+
+    def has_ack_or_outcome(self) -> bool:
+        return self.is_acknowledged or self.outcome is not None
 
     def get_response(self) -> Response:
         """The outcome must have arrived."""
@@ -183,15 +176,7 @@ class Submission:
             else:
                 self.save_status.refusals.record_refusal(self, error)
         self.outcome = error
-        self.wake_waiters()
-
-    def wake_waiters(self) -> None:
-        for needs_outcome in self._futures.copy():
-            if self._has_arrived(needs_outcome):
-                self._futures.pop(needs_outcome).set_result(None)
-
-    def _has_arrived(self, needs_outcome: bool) -> bool:
-        return self.outcome is not None or (self.is_acknowledged and not needs_outcome)
+        self.waiters.wake_ready()
 
 
 @dataclass(slots=True)
@@ -269,6 +254,8 @@ class Dispatcher:
     def add_submission(self, submission: Submission) -> None:
         submission.on_enqueue()
         submission.on_enqueue = ignore_event
+        if submission.permit:
+            submission.permit.enter_window()
         submission.serial_number = next(self._serial_numbers)
         key = (submission.shard, submission.queue_key)
         if key not in self._queues:
@@ -423,7 +410,7 @@ def publish_response(submission: Submission, response: Response) -> None:
     submission.is_acknowledged = True
     if not response.HasField("accepted"):
         submission.outcome = response
-    submission.wake_waiters()
+    submission.waiters.wake_ready()
 
 
 def convert_overload(refusal: Refusal) -> errors.Overload:

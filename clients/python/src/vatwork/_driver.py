@@ -14,6 +14,7 @@ from typing import cast
 
 from vatwork._dispatcher import Dispatcher, Submission
 from vatwork._stream import Stream
+from vatwork._waiters import Waiters
 from vatwork.config import ClientConfig
 from vatwork.errors import ClientClosedError, UnauthenticatedError, UnreachableError, VatworkError
 from vatwork.pending import PendingOperation, Result, Steps
@@ -50,21 +51,20 @@ class Driver:
         self._addresses = deque(random.sample(config.endpoints, len(config.endpoints)))
         self._dispatcher = Dispatcher()
         self._events: SimpleQueue[Event] = SimpleQueue()
-        self._is_closing = threading.Event()
-        # Once _final_error is set, no submission enters _events.
+        self._is_closing = self._has_stopped = False
+        self._state_waiters = Waiters()
         self._final_error: VatworkError | None = None
-        self._submission_lock = threading.Lock()
+        """Set before the driver's thread reads `_events` for the last time."""
         self._stream = self._open_stream()
         self._next_stream: Future[Stream] | None = None
         """Opens on another thread after an ack timeout, while `_stream` serves other sessions."""
-        self._thread = threading.Thread(target=self._run, name="vatwork-driver", daemon=True)
-        self._thread.start()
+        threading.Thread(target=self._run, name="vatwork-driver", daemon=True).start()
 
     def get_topology(self) -> Topology:
         return self._stream.topology
 
     def check_process(self) -> None:
-        """A forked process has neither the driver's thread nor a usable stream or lock."""
+        """A forked process has neither the driver's thread nor a usable stream."""
         if os.getpid() != self._process_id:
             error = ClientClosedError(
                 f"the client belongs to process_id={self._process_id}; create a Client after fork"
@@ -74,11 +74,12 @@ class Driver:
 
     def submit_request(self, submission: Submission) -> None:
         self.check_process()
-        with self._submission_lock:
-            if self._final_error is None:
-                self._events.put(submission)
-                return
-        submission.set_error(self._final_error)
+        if self._final_error is None:
+            self._events.put(submission)
+        if self._final_error is not None:
+            # Earlier submissions fail first.
+            self._wait_until_stopped()
+            submission.set_error(self._final_error)
 
     def perform_request(self, submission: Submission) -> Steps[Response]:
         self.submit_request(submission)
@@ -94,9 +95,13 @@ class Driver:
         for task in self.closing_tasks.copy():
             with contextlib.suppress(VatworkError):
                 PendingOperation(task(), max(0, deadline - time.monotonic())).wait_for_result()
-        self._is_closing.set()
+        self._is_closing = True
+        self._state_waiters.wake_ready()
         self._events.put(None)
-        self._thread.join()
+        self._wait_until_stopped()
+
+    def _wait_until_stopped(self) -> None:
+        self._state_waiters.wait_until(lambda: self._has_stopped, math.inf)
 
     def _run(self) -> None:
         final_error: VatworkError = ClientClosedError("the client is closed")
@@ -110,15 +115,16 @@ class Driver:
                 self._next_stream.add_done_callback(close_unused_stream)
             # In submission order, so that a session's `close` fails after its earlier commands.
             self._dispatcher.fail_submissions(final_error)
-            with self._submission_lock:
-                for event in self._take_events(0):
-                    if isinstance(event, Submission):
-                        event.set_error(final_error)
-                self._final_error = final_error
+            self._final_error = final_error
+            for event in self._take_events(0):
+                if isinstance(event, Submission):
+                    event.set_error(final_error)
+            self._has_stopped = True
+            self._state_waiters.wake_ready()
 
     def _exchange_frames(self) -> None:
         maintenance_time = 0.0
-        while not self._is_closing.is_set():
+        while not self._is_closing:
             now = time.monotonic()
             if maintenance_time <= now:
                 maintenance_time = now + MAINTENANCE_INTERVAL_S
@@ -175,7 +181,7 @@ class Driver:
                 self._stream = next_stream.result()
                 return
         refusal_deadline = math.inf
-        while not self._is_closing.wait(RECONNECT_DELAY_S):
+        while not self._state_waiters.wait_until(lambda: self._is_closing, RECONNECT_DELAY_S):
             try:
                 self._stream = self._open_stream()
                 return
@@ -190,7 +196,7 @@ class Driver:
         """Tries each known address once, the most recently used one last."""
         failures, refusals = [], []
         for address in list(self._addresses):
-            if self._is_closing.is_set():
+            if self._is_closing:
                 break
             self._addresses.rotate(-1)
             try:

@@ -6,7 +6,6 @@ other session delays it. The rules are those of the Rust client.
 """
 
 import math
-import threading
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 
@@ -29,12 +28,11 @@ OVERLOAD_EXPIRY_S = 3.0
 CLIENT_OVERLOAD = Overload("client_queue")
 
 
+@dataclass(slots=True)
 class ClientBudget:
-    """Shared by a client's windows. Its lock guards them all."""
+    """Shared by a client's windows."""
 
-    def __init__(self) -> None:
-        self.lock = threading.Lock()
-        self.unacknowledged_bytes = 0
+    unacknowledged_bytes: int = 0
 
 
 @dataclass(slots=True)
@@ -73,8 +71,12 @@ class OverloadDetector:
 
 @dataclass(slots=True)
 class Window:
+    """Application threads write only `issued_serial_number`, so an interrupt corrupts no count."""
+
     budget: ClientBudget
     sheds_load: bool
+    issued_serial_number: int = 0
+    entered_serial_number: int = 0
     unanswered_count: int = 0
     unsent_count: int = 0
     unacknowledged_bytes: int = 0
@@ -88,22 +90,25 @@ class Window:
         age_s = now - self.growth_start_time
         return self.reduced_limit * math.exp2(age_s**2) if age_s < LIMIT_LIFETIME_S else math.inf
 
+    def count_messages(self) -> int:
+        """Includes those not yet received by the driver, and interrupted ones until the next."""
+        return self.unanswered_count + max(
+            0, self.issued_serial_number - self.entered_serial_number
+        )
+
     def check_capacity(self, now: float) -> None:
         """Raises `OverloadedError` if the session sheds load and a message would exceed a limit."""
         if not self.sheds_load:
             return
-        if self.unanswered_count >= self.get_limit(now):
+        if self.count_messages() >= self.get_limit(now):
             raise OverloadedError(RETRY_DELAY_S, self.overload)
         if self.budget.unacknowledged_bytes + self.unacknowledged_bytes >= MAX_UNACKNOWLEDGED_BYTES:
             raise OverloadedError(RETRY_DELAY_S, CLIENT_OVERLOAD)
 
     def issue_permit(self, now: float, argument_bytes: int) -> "Permit":
         byte_count = MESSAGE_OVERHEAD_BYTES + argument_bytes if self.sheds_load else 0
-        with self.budget.lock:
-            self.add_bytes(byte_count)
-            self.unanswered_count += 1
-            self.unsent_count += 1
-            return Permit(self, now, self.unanswered_count, byte_count)
+        self.issued_serial_number = serial_number = self.issued_serial_number + 1
+        return Permit(self, now, serial_number, self.count_messages(), byte_count)
 
     def add_bytes(self, byte_count: int) -> None:
         self.unacknowledged_bytes += byte_count
@@ -122,16 +127,16 @@ class Windows:
     def get_window(self, now: float, order_group: int, method: str) -> Window:
         if window := self._windows.get((order_group, method)):
             return window
-        with self._budget.lock:
-            if len(self._windows) > max(2 * self._retained_count, MIN_PRUNED_WINDOW_COUNT):
-                self._windows = {
-                    key: window
-                    for key, window in self._windows.items()
-                    if window.unanswered_count or window.get_limit(now) < math.inf
-                }
-                self._retained_count = len(self._windows)
-            window = Window(self._budget, self._sheds_load)
-            return self._windows.setdefault((order_group, method), window)
+        # A window that another thread adds meanwhile is lost, which only resets its limit.
+        if len(self._windows) > max(2 * self._retained_count, MIN_PRUNED_WINDOW_COUNT):
+            self._windows = {
+                key: window
+                for key, window in self._windows.copy().items()
+                if window.count_messages() or window.get_limit(now) < math.inf
+            }
+            self._retained_count = len(self._windows)
+        window = Window(self._budget, self._sheds_load)
+        return self._windows.setdefault((order_group, method), window)
 
 
 @dataclass(slots=True)
@@ -141,9 +146,17 @@ class Permit:
     window: Window
     entry_time: float
     """That of the submission if the session sheds load, and otherwise of the last attempt."""
+    serial_number: int
     position: int
     byte_count: int
     is_sent: bool = False
+
+    def enter_window(self) -> None:
+        window = self.window
+        window.add_bytes(self.byte_count)
+        window.unanswered_count += 1
+        window.unsent_count += 1
+        window.entered_serial_number = self.serial_number
 
     def can_send(self, now: float, in_flight_count: int) -> bool:
         return self.window.sheds_load or in_flight_count < self.window.get_limit(now)
@@ -155,8 +168,7 @@ class Permit:
             self.entry_time = now
         if not self.is_sent:
             self.is_sent = True
-            with window.budget.lock:
-                window.unsent_count -= 1
+            window.unsent_count -= 1
             if window.detector.record_departure(now, now - self.entry_time, window.unsent_count):
                 self.report_overload(now, CLIENT_OVERLOAD, 0)
 
@@ -177,7 +189,6 @@ class Permit:
 
     def release(self, is_answered: bool) -> None:
         """Releases the bytes of a saved message, and also the count of an answered one."""
-        with self.window.budget.lock:
-            self.window.add_bytes(-self.byte_count)
-            self.window.unanswered_count -= is_answered
+        self.window.add_bytes(-self.byte_count)
+        self.window.unanswered_count -= is_answered
         self.byte_count = 0

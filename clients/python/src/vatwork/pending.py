@@ -1,12 +1,11 @@
 """A request in progress."""
 
-import asyncio
 import threading
 from collections.abc import Callable, Generator
-from concurrent.futures import Future
 from typing import Any, TypeVar
 
 from vatwork._dispatcher import Submission, copy_error
+from vatwork._waiters import Predicate
 from vatwork.errors import ResultTimeoutError, VatworkError
 from vatwork.v1.gateway_pb2 import Request, Response
 
@@ -27,7 +26,6 @@ class Pending:
         self._submission = submission
         self._decode_response = decode_response
         self._timeout_s = timeout_s
-        self._awaited: tuple[Future[None], asyncio.Future[None]] | None = None
 
     @property
     def trace(self) -> int:
@@ -36,34 +34,24 @@ class Pending:
 
     def wait_for_ack(self, timeout_s: float | None = None) -> None:
         """Returns once the call is saved. It is then delivered even if this process exits."""
-        self._wait_for_future(self._submission.find_future(needs_outcome=False), timeout_s)
+        self._wait_until(self._submission, self._submission.has_ack_or_outcome, timeout_s)
         if not self._submission.is_acknowledged:
             self._submission.get_response()
 
     def wait_for_result(self, timeout_s: float | None = None) -> Any:
-        self._wait_for_future(self._submission.find_future(needs_outcome=True), timeout_s)
+        self._wait_until(self._submission, self._submission.has_outcome, timeout_s)
         return self._decode_response(self._submission.get_response())
 
     def __await__(self) -> Generator[Any, None, Any]:
-        if future := self._submission.find_future(needs_outcome=True):
-            yield from self._wrap_future(future).__await__()
+        yield from self._submission.waiters.await_until(self._submission.has_outcome)
         return self._decode_response(self._submission.get_response())
 
-    def _wrap_future(self, future: Future[None]) -> asyncio.Future[None]:
-        """Reuses the wrapper, because `future` keeps a callback for each until it is done."""
-        loop, awaited = asyncio.get_running_loop(), self._awaited
-        if awaited is None or awaited[0] is not future or awaited[1].get_loop() is not loop:
-            awaited = self._awaited = (future, asyncio.wrap_future(future))
-        return asyncio.shield(awaited[1])
-
-    def _wait_for_future(self, future: Future[None] | None, timeout_s: float | None) -> None:
-        if future is None:
-            return
+    def _wait_until(
+        self, submission: Submission, is_ready: Predicate, timeout_s: float | None
+    ) -> None:
         timeout_s = self._timeout_s if timeout_s is None else timeout_s
-        try:
-            future.result(timeout_s if timeout_s < threading.TIMEOUT_MAX else None)
-        except TimeoutError:
-            raise ResultTimeoutError(timeout_s, self) from None
+        if not submission.waiters.wait_until(is_ready, timeout_s):
+            raise ResultTimeoutError(timeout_s, self)
 
 
 class PendingOperation(Pending):
@@ -81,21 +69,21 @@ class PendingOperation(Pending):
         self.wait_for_result(timeout_s)
 
     def wait_for_result(self, timeout_s: float | None = None) -> Any:
-        while future := self._run_steps():
-            self._wait_for_future(future, timeout_s)
+        while submission := self._run_steps():
+            self._wait_until(submission, submission.has_outcome, timeout_s)
         return self._result
 
     def __await__(self) -> Generator[Any, None, Any]:
-        while future := self._run_steps():
-            yield from self._wrap_future(future).__await__()
+        while submission := self._run_steps():
+            yield from submission.waiters.await_until(submission.has_outcome)
         return self._result
 
-    def _run_steps(self) -> Future[None] | None:
-        """Returns the future of the unanswered request, or None once the operation has finished."""
+    def _run_steps(self) -> Submission | None:
+        """Returns the unanswered request, or None once the operation has finished."""
         with self._lock:
             while not self._is_finished:
-                if future := self._submission.find_future(needs_outcome=True):
-                    return future
+                if not self._submission.has_outcome():
+                    return self._submission
                 # Replaced below, unless an exception such as KeyboardInterrupt ends the steps.
                 self._is_finished, self._error = True, VatworkError("the operation was interrupted")
                 try:

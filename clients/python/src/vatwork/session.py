@@ -163,7 +163,6 @@ class Session:
         """Keeps the session alive and its key deadline fresh while the application can use it."""
         if self._has_weak_maintenance:
             return
-        self._has_weak_maintenance = True
         tasks, get_session = self._driver.maintenance_tasks, weakref.ref(self)
 
         def run_maintenance(now: float) -> None:
@@ -173,6 +172,7 @@ class Session:
                 tasks.discard(run_maintenance)
 
         tasks.add(run_maintenance)
+        self._has_weak_maintenance = True
 
     def _discard_finished_results(self) -> Steps[None]:
         if not self._unanswered_sequences:
