@@ -8,7 +8,7 @@ use std::{
 
 /// Prefixes of the directories under `examples/` whose modules are embedded.
 const EXAMPLE_PREFIXES: [&str; 2] = ["bench-", "settlement"];
-const GUEST_DEPENDENCIES: [&str; 3] = ["crates/abi", "crates/sdk", "crates/sdk-macros"];
+const GUEST_SOURCES: [&str; 4] = ["examples", "crates/abi", "crates/sdk", "crates/sdk-macros"];
 /// These select the compiler and flags of the outer build, which has another target.
 const OUTER_BUILD_VARIABLES: [&str; 4] =
     ["RUSTC", "RUSTC_WORKSPACE_WRAPPER", "RUSTFLAGS", "CARGO_ENCODED_RUSTFLAGS"];
@@ -24,12 +24,11 @@ fn main() -> io::Result<()> {
         let entry = entry?;
         let name = entry.file_name();
         if EXAMPLE_PREFIXES.iter().any(|prefix| name.to_string_lossy().starts_with(prefix)) {
-            println!("cargo::rerun-if-changed={}", entry.path().display());
             collect_packages(&entry.path(), &mut packages)?;
         }
     }
-    for dependency in GUEST_DEPENDENCIES {
-        println!("cargo::rerun-if-changed={}", workspace.join(dependency).display());
+    for directory in GUEST_SOURCES {
+        println!("cargo::rerun-if-changed={}", workspace.join(directory).display());
     }
     packages.sort();
 

@@ -4,6 +4,7 @@
 pub mod counters;
 mod generator;
 mod http;
+pub mod lifecycle;
 mod options;
 mod report;
 mod run;

@@ -74,7 +74,8 @@ pub struct LoadOptions {
     /// Multiplies the number of components, references and promises, and the default rate
     #[arg(long, default_value = "1", value_parser = |text: &str| parse_number(text, 0.001..=100.0))]
     pub scale: f64,
-    /// Messages per second, over all generators [default: set by the workload and the scale]
+    /// Messages per second, or trades in `lifecycle`, over all generators [default: set by the
+    /// workload and the scale]
     #[arg(long, value_parser = parse_rate)]
     pub rate: Option<f64>,
     /// Find peak throughput: keep this many calls in flight, instead of sending at a rate
@@ -101,15 +102,11 @@ pub struct LoadOptions {
     #[arg(long, value_name = "SECONDS", conflicts_with = "partition_by_shard")]
     #[arg(value_parser = |text: &str| parse_seconds(text, 0.1))]
     pub drift: Option<Duration>,
-    /// Make this many calls due at once, and wait accordingly longer in between
-    #[arg(
-        long = "burst",
-        value_name = "CALLS",
-        default_value = "1",
-        conflicts_with = "concurrency"
-    )]
+    /// Make this many calls due at once, and wait accordingly longer in between [default: 1, or by the
+    /// seed in `lifecycle`]
+    #[arg(long = "burst", value_name = "CALLS", conflicts_with = "concurrency")]
     #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
-    pub burst_size: u32,
+    pub burst_size: Option<u32>,
     /// Where the streaming client opens its sessions
     #[arg(long, default_value = "target-shard")]
     pub sessions: SessionPlacement,

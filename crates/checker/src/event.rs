@@ -118,4 +118,17 @@ pub enum Event {
     AnswersVerified { count: u64 },
     /// A reply had the wrong content, or the call failed in a way that the workload rules out.
     WrongAnswer { description: String },
+
+    /// The answers to one client imply that `account` has finished `count` legs, whose hashes add up
+    /// to `hash_sum`. The workload hashes a leg's trade, amounts and outcome. These events add up.
+    LegsAnswered { account: Actor, count: u64, hash_sum: u64 },
+    /// The account's own final summary of its legs. One event for each account.
+    LegsFinished { account: Actor, count: u64, hash_sum: u64 },
+    /// The answers to one client imply this change of a balance. It replaces `TradeLeg` events.
+    NetTransfer { account: Actor, asset: u32, amount: i64 },
+    /// The final summary of the monitors of `observer`. `early_count` proofs preceded the last message
+    /// of their component, and `invalid_count` outcomes were not the first proof of that component.
+    ProofsReceived { observer: Actor, count: u64, early_count: u64, invalid_count: u64 },
+    /// `holder` was issued `count` new names, of which `out_of_order_count` did not exceed an earlier one.
+    NamesIssued { holder: Actor, count: u64, out_of_order_count: u64 },
 }

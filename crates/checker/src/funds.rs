@@ -23,6 +23,7 @@ pub(crate) struct Funds {
     accounts: FxHashMap<(Actor, u32), Account>,
     trades: FxHashMap<u64, Trade>,
     has_closing_balance: bool,
+    has_net_transfer: bool,
 }
 
 impl Funds {
@@ -43,6 +44,10 @@ impl Funds {
                     self.accounts.entry((payer, asset)).or_default().traded -= i128::from(amount);
                     self.accounts.entry((payee, asset)).or_default().traded += i128::from(amount);
                 }
+            }
+            Event::NetTransfer { account, asset, amount } => {
+                self.has_net_transfer = true;
+                self.accounts.entry((account, asset)).or_default().traded += i128::from(amount);
             }
             _ => {}
         }
@@ -65,7 +70,7 @@ impl Funds {
             total.deposited += deposited;
             total.closing += closing;
             // A history that lists no trades constrains only the totals.
-            if !self.trades.is_empty() {
+            if !self.trades.is_empty() || self.has_net_transfer {
                 let expected = deposited + traded;
                 findings.check(Guarantee::Funds, closing == expected, || {
                     format!(

@@ -8,6 +8,7 @@ mod deliveries;
 mod event;
 mod funds;
 mod history;
+mod legs;
 mod names;
 mod promises;
 mod report;
@@ -31,6 +32,7 @@ pub struct Checker {
     versions: versions::Versions,
     terminations: terminations::Terminations,
     funds: funds::Funds,
+    legs: legs::Legs,
     answers: answers::Answers,
     findings: Findings,
     event_count: u64,
@@ -44,8 +46,9 @@ impl Checker {
         self.names.observe(event, findings);
         self.promises.observe(event);
         self.versions.observe(event);
-        self.terminations.observe(event);
+        self.terminations.observe(event, findings);
         self.funds.observe(event);
+        self.legs.observe(event);
         self.answers.observe(event, findings);
     }
 
@@ -56,6 +59,7 @@ impl Checker {
         terminations.check(&versions, &mut findings);
         versions.check(&mut findings);
         self.funds.check(&mut findings);
+        self.legs.check(&mut findings);
         self.answers.check(&mut findings);
         findings.into_report(self.event_count)
     }

@@ -30,6 +30,12 @@ impl Names {
                     format!("holder={holder} used name={epoch}.{counter}, which it was never given")
                 });
             }
+            Event::NamesIssued { holder, count, out_of_order_count } => {
+                findings.add_evidence(Guarantee::G2, count.saturating_sub(1));
+                findings.require(Guarantee::G2, out_of_order_count == 0, || {
+                    format!("holder={holder} got out_of_order_count={out_of_order_count} names")
+                });
+            }
             _ => {}
         }
     }

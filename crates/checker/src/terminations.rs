@@ -21,7 +21,7 @@ pub(crate) struct Terminations {
 }
 
 impl Terminations {
-    pub fn observe(&mut self, event: &Event) {
+    pub fn observe(&mut self, event: &Event, findings: &mut Findings) {
         match *event {
             Event::TerminationRequested { component, time_us } => {
                 let earliest_us = self.request_times_us.entry(component).or_insert(time_us);
@@ -32,6 +32,15 @@ impl Terminations {
             }
             Event::MonitorPending { observer, component } => {
                 self.pending_monitors.push((observer, component));
+            }
+            Event::ProofsReceived { observer, count, early_count, invalid_count } => {
+                findings.add_evidence(Guarantee::G6, count);
+                findings.require(Guarantee::G6, (early_count, invalid_count) == (0, 0), || {
+                    format!(
+                        "observer={observer} got early_count={early_count} proofs before their \
+                         components' last messages, and invalid_count={invalid_count} other outcomes"
+                    )
+                });
             }
             Event::FaultInjected { .. } => self.has_fault = true,
             _ => {}

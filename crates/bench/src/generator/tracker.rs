@@ -86,7 +86,12 @@ impl<'a> Tracker<'a> {
         (operation, start_us, result): (Operation, u64, Result<Completion>),
     ) {
         let (now_us, due_us) = (self.generator.clock.get_time_us(), operation.due_us);
+        let mut wait_us = 0;
         let result = match result {
+            Ok(Completion::AnsweredAfterWait { class, wait }) => {
+                wait_us = (wait.as_micros() as u64).min(now_us - start_us);
+                Ok((class, 1))
+            }
             Ok(Completion::Answered { class, message_count }) => Ok((class, message_count)),
             Ok(Completion::Refused { retry_after }) => {
                 return self.record_refusal(now_us, operation, Some(retry_after));
@@ -94,20 +99,21 @@ impl<'a> Tracker<'a> {
             Ok(Completion::Unsent) => return self.record_refusal(now_us, operation, None),
             Err(error) => Err(error),
         };
+        let end_us = now_us - wait_us;
         if start_us >= self.generator.schedule.measurement_start_us {
-            let latency_us = (now_us - start_us).try_into().unwrap_or(u32::MAX);
+            let latency_us = (end_us - start_us).try_into().unwrap_or(u32::MAX);
             self.measurement.accepted_latencies_us.push(latency_us);
         }
         self.last_answer_us = now_us;
         *self.get_pending_count(due_us) -= 1;
         self.unpublished_count += 1;
         self.unpublished_step_counts.timely_count +=
-            u64::from(now_us - due_us <= self.generator.latency_limit_us);
-        self.unpublished_max_latency_us = self.unpublished_max_latency_us.max(now_us - due_us);
+            u64::from(end_us - due_us <= self.generator.latency_limit_us);
+        self.unpublished_max_latency_us = self.unpublished_max_latency_us.max(end_us - due_us);
         let timeline = &mut self.measurement.timeline;
         match result {
             Ok((class, message_count)) => {
-                timeline.record_latency(class, due_us, now_us);
+                timeline.record_latency(class, due_us, end_us);
                 timeline.count_completion(now_us, message_count);
             }
             Err(error) => {

@@ -3,6 +3,7 @@
 pub mod disruption;
 pub mod plot;
 pub mod resources;
+pub mod series;
 pub mod timeline;
 
 use std::{collections::BTreeMap, fmt};
@@ -14,9 +15,9 @@ use vatwork_checker::CheckReport;
 use crate::{
     Interface,
     generator::Measurement,
-    report::{disruption::Disruption, resources::ResourceFigures},
+    report::{disruption::Disruption, resources::ResourceFigures, series::Interval},
     run::ramp::StepFigures,
-    workload::{Figures, KeyDistribution, LatencySummary, LoadOptions, SessionPlacement},
+    workload::{Figures, KeyDistribution, LatencySummary, LoadOptions, SessionPlacement, Workload},
 };
 
 /// A run is overloaded if it completes less than this share of the calls that were due.
@@ -30,10 +31,14 @@ pub struct Report {
     pub(crate) load: LoadFigures,
     #[serde(flatten)]
     pub(crate) resources: ResourceFigures,
+    /// The rate and the figures per message again, named after the workload's own unit.
+    #[serde(flatten)]
+    pub(crate) unit_figures: Figures,
     #[serde(flatten)]
     pub(crate) figures: Figures,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) ramp: Vec<StepFigures>,
+    pub(crate) series: Vec<Interval>,
     pub(crate) disruptions: Vec<Disruption>,
     pub(crate) violation_count: u64,
     pub(crate) checker: CheckReport,
@@ -51,6 +56,7 @@ impl Report {
 #[derive(Debug, Serialize)]
 pub(crate) struct Settings {
     workload: &'static str,
+    unit: &'static str,
     seed: u64,
     scale: f64,
     node_count: usize,
@@ -67,14 +73,15 @@ pub(crate) struct Settings {
 
 impl Settings {
     pub fn new(
-        workload: &'static str,
+        workload: &impl Workload,
         context: &crate::workload::Context,
         rate: Option<f64>,
     ) -> Self {
         let LoadOptions { seed, scale, concurrency, distribution, sessions, interface, .. } =
             *context.options;
         Self {
-            workload,
+            workload: workload.get_name(),
+            unit: workload.get_unit_name(),
             seed,
             scale,
             node_count: context.client.get_topology().nodes.len(),
@@ -84,7 +91,7 @@ impl Settings {
             concurrency,
             distribution,
             drift_s: context.options.drift.map(|drift| drift.as_secs_f64()),
-            burst_size: context.options.burst_size,
+            burst_size: context.options.burst_size.unwrap_or(1),
             sessions,
             interface,
         }
@@ -157,6 +164,21 @@ impl LoadFigures {
     }
 }
 
+/// Renames the keys that count messages to `unit`. Returns nothing if that is a message.
+pub(crate) fn name_unit_figures(
+    unit: &str,
+    load: &LoadFigures,
+    resources: &ResourceFigures,
+) -> Figures {
+    let Ok(serde_json::Value::Object(mut figures)) = serde_json::to_value(resources) else {
+        unreachable!("ResourceFigures is a struct of numbers");
+    };
+    figures.retain(|key, _| key.ends_with("_per_message"));
+    figures.insert("messages_per_second".into(), load.messages_per_second.into());
+    let figures = figures.into_iter().filter(|_| unit != "message");
+    figures.map(|(key, value)| (key.replace("message", unit), value)).collect()
+}
+
 /// Rounds to four decimal places.
 pub(crate) fn round_figure(value: f64) -> f64 {
     (value * 1e4).round() / 1e4
@@ -211,7 +233,8 @@ impl fmt::Display for LoadFigures {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}\n{}\n{}", self.settings, self.load, self.resources)?;
+        let totals = format!("{}\n{}", self.load, self.resources);
+        write!(formatter, "{}\n{}", self.settings, totals.replace("message", self.settings.unit))?;
         self.ramp.iter().try_for_each(|step| writeln!(formatter, "{step}"))?;
         if !self.figures.is_empty() {
             writeln!(formatter, "\nWorkload")?;
@@ -219,6 +242,7 @@ impl fmt::Display for Report {
         for (key, value) in &self.figures {
             write_figure(formatter, key, value)?;
         }
+        series::write_series(formatter, &self.series)?;
         write_disruptions(formatter, &self.disruptions)?;
         write!(formatter, "\nChecker\n{}", self.checker)
     }

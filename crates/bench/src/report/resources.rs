@@ -14,7 +14,7 @@ use vatwork_client::{Error, Operator};
 use vatwork_types::{NodeId, ShardId, inspect::ShardStatistics, status::NodeStatus};
 
 use crate::{
-    report::round_figure,
+    report::{round_figure, series::MemorySample},
     workload::{Context, Timeline},
 };
 
@@ -47,6 +47,7 @@ pub(crate) struct ResourceUsage {
     processes: Readings<(NodeId, u64), NodeStatus>,
     /// Keyed by shard and epoch.
     kernels: Readings<(ShardId, u64), ShardStatistics>,
+    pub memory_samples: Vec<MemorySample>,
 }
 
 /// Sums over all nodes, divided by the messages that clients saw complete. `None` if no node
@@ -73,6 +74,7 @@ impl ResourceUsage {
             start: Instant::now(),
             processes: Readings(BTreeMap::new()),
             kernels: Readings(BTreeMap::new()),
+            memory_samples: Vec::new(),
         }
     }
 
@@ -121,9 +123,13 @@ impl ResourceUsage {
             result.ok()
         });
         let elapsed = self.start.elapsed();
+        let mut memory =
+            MemorySample { time_us: context.clock.get_time_us(), ..Default::default() };
         for sample in join_all(requests).await.into_iter().flatten() {
+            memory.add_node(sample.process.gauges.rss_bytes);
             self.add_sample(sample, elapsed);
         }
+        self.memory_samples.push(memory);
     }
 
     fn add_sample(&mut self, sample: NodeStatus, elapsed: Duration) {

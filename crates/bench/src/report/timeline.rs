@@ -141,6 +141,12 @@ impl Timeline {
         (call_count, self.buckets.iter().map(|bucket| bucket.message_count).sum())
     }
 
+    /// The messages that completed in `range_us`, rounded outwards to whole buckets.
+    pub(crate) fn count_messages(&self, range_us: Range<u64>) -> u64 {
+        let buckets = &self.buckets[self.get_bucket_indexes(range_us)];
+        buckets.iter().map(|bucket| bucket.message_count).sum()
+    }
+
     /// The calls of `classes` that were due and completed in the measured period.
     pub fn count_class_completions(&self, classes: &[usize]) -> usize {
         let count_bucket = |index: usize| {

@@ -7,17 +7,18 @@ use tokio::{net::TcpListener, time::timeout};
 use vatwork_checker::{CheckReport, check_history};
 
 use crate::{
-    FaultOptions, Report,
+    FaultKind, FaultOptions, Report,
     generator::{LoadCommand, Measurement, Schedule},
     report::{
-        LoadFigures, Settings, disruption::find_disruptions, plot::Plot, resources::ResourceUsage,
-        timeline::BUCKET_US,
+        LoadFigures, Settings, disruption::find_disruptions, name_unit_figures, plot::Plot,
+        resources::ResourceUsage, series::compute_series, timeline::BUCKET_US,
     },
     run::{
         faults::inject_faults,
         forgery::probe_forged_names,
         ramp::{RampResult, StepFigures},
         remote_generators::RemoteGenerators,
+        spare_shards::add_spare_shards,
         target::LocalTarget,
         worker_pool::WorkerPool,
     },
@@ -65,6 +66,12 @@ impl<W: Workload> Coordinator<'_, W> {
             }
             None => RemoteGenerators::default(),
         };
+        if let Some(target) = self.target
+            && self.fault_options.faults.contains(&FaultKind::LoseShard)
+        {
+            run_phase("addition of spare shards", context, add_spare_shards(context, target))
+                .await?;
+        }
         ResourceUsage::connect_to_nodes(context).await;
         let (schedule, ramp) = warm_up(context, &mut pool, &mut remotes).await?;
         let start_us = schedule.measurement_start_us + ramp.get_duration_us();
@@ -140,11 +147,12 @@ impl<W: Workload> Coordinator<'_, W> {
     ) -> Result<Report> {
         let class_names = &self.list_class_names();
         let all_classes: Vec<_> = (0..class_names.len()).collect();
-        let settings = Settings::new(self.workload.get_name(), context, rate);
+        let settings = Settings::new(&*self.workload, context, rate);
         let load = LoadFigures::new(&mut measurement, class_names, context.options.rate.is_some());
         let (timeline, markers) = (&measurement.timeline, &context.progress.finish());
+        let unit = self.workload.get_unit_name();
         if let Some(mut file) = plot_file {
-            let subtitle = format!("{settings}, {:.0} messages/s", load.messages_per_second);
+            let subtitle = format!("{settings}, {:.0} {unit}s/s", load.messages_per_second);
             let svg = Plot { subtitle, timeline, class_names, markers }.to_string();
             file.write_all(svg.as_bytes()).context("cannot write the --report file")?;
         }
@@ -156,9 +164,12 @@ impl<W: Workload> Coordinator<'_, W> {
             }
             Ok(_) => None,
         };
+        let resources = usage.compute_figures(timeline);
         Ok(Report {
             settings,
-            resources: usage.compute_figures(timeline),
+            unit_figures: name_unit_figures(unit, &load, &resources),
+            resources,
+            series: compute_series(timeline, &all_classes, &usage.memory_samples),
             load,
             figures: figures.unwrap_or_default(),
             ramp,

@@ -12,7 +12,7 @@ use vatwork_types::{NodeId, status::ReplicaRole};
 
 use crate::{
     options::parse_seconds,
-    run::target::LocalTarget,
+    run::{spare_shards::choose_spare_majority, target::LocalTarget},
     workload::{Context, Random},
 };
 
@@ -28,6 +28,8 @@ pub enum FaultKind {
     Wipe,
     /// SIGKILL a node, then restart it with an earlier copy of its disk
     Rollback,
+    /// SIGKILL two of three additional nodes, whose shards have no deployed component, then restart them
+    LoseShard,
 }
 
 #[derive(Clone, Debug, Args)]
@@ -64,13 +66,17 @@ pub(crate) async fn inject_faults(
         } else if index >= options.faults.len() && context.clock.get_time_us() >= end_us {
             break;
         }
-        let node = choose_leader(context, &mut random).await?;
-        target.faulty_node.set(Some(node));
+        let nodes = match kind {
+            FaultKind::LoseShard => choose_spare_majority(context, target).await?,
+            _ => vec![choose_leader(context, &mut random).await?],
+        };
+        let node = nodes[0];
+        target.faulty_nodes.replace(nodes);
         let fault = Fault { context, target, node, duration: options.fault_duration };
         fault.inject_and_repair(*kind).await?;
         let recovery = target.run_blocking(LocalCluster::wait_until_ready).await;
         recovery.with_context(|| format!("no recovery from fault={kind:?} of node={node}"))?;
-        target.faulty_node.set(None);
+        target.faulty_nodes.take();
         context.report_progress(format!("Node {node} has caught up"));
         sleep(options.fault_interval).await;
     }
@@ -126,6 +132,19 @@ impl Fault<'_> {
                 target.run_blocking(move |cluster| cluster.wipe_disk(node)).await?;
                 self.run_step("restarted with an empty disk", LocalCluster::start_node).await
             }
+            FaultKind::LoseShard => {
+                let nodes = target.faulty_nodes.borrow().clone();
+                let apply_to_nodes = |operation: fn(&LocalCluster, NodeId) -> Result<()>| {
+                    let nodes = nodes.clone();
+                    move |cluster: &LocalCluster, _| {
+                        nodes.iter().try_for_each(|node| operation(cluster, *node))
+                    }
+                };
+                self.begin_fault("and a peer killed", apply_to_nodes(LocalCluster::kill_node))
+                    .await?;
+                self.run_step("and a peer restarted", apply_to_nodes(LocalCluster::start_node))
+                    .await
+            }
             FaultKind::Rollback => {
                 let copy =
                     self.begin_fault("paused for a disk copy", LocalCluster::save_disk).await?;
@@ -140,7 +159,7 @@ impl Fault<'_> {
     async fn begin_fault<T: Send + 'static>(
         &self,
         description: &str,
-        operation: fn(&LocalCluster, NodeId) -> Result<T>,
+        operation: impl FnOnce(&LocalCluster, NodeId) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let output = self.run_step(description, operation).await?;
         sleep(self.duration).await;
@@ -150,7 +169,7 @@ impl Fault<'_> {
     async fn run_step<T: Send + 'static>(
         &self,
         description: &str,
-        operation: fn(&LocalCluster, NodeId) -> Result<T>,
+        operation: impl FnOnce(&LocalCluster, NodeId) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let node = self.node;
         let time_us = self.context.progress.add_marker(&format!("Node {node} {description}"), true);

@@ -6,6 +6,7 @@ mod forgery;
 pub mod progress;
 pub mod ramp;
 mod remote_generators;
+mod spare_shards;
 mod target;
 mod worker_pool;
 
@@ -49,6 +50,7 @@ pub fn run_workload<W: Workload>(workload: W, mut options: RunOptions) -> Result
     );
     if options.load.concurrency.is_none() {
         options.load.rate.get_or_insert(workload.get_default_rate(options.load.scale));
+        options.load.burst_size.get_or_insert(workload.get_default_burst_size(options.load.seed));
     }
     let parent = options.data_directory.clone().unwrap_or_else(std::env::temp_dir);
     let mut directory = std::fs::create_dir_all(&parent)

@@ -1,18 +1,20 @@
 //! The local cluster that a run starts for itself.
 
-use std::{cell::Cell, path::Path, sync::Arc, time::Duration};
+use std::{cell::RefCell, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Error, Result, anyhow};
 use vatwork_launcher::{ClusterOptions, LocalCluster};
-use vatwork_types::NodeId;
+use vatwork_types::{NodeId, ShardId};
 
 use crate::{FaultKind, RunOptions};
 
 /// Dropping it kills the nodes.
 pub(crate) struct LocalTarget {
     pub cluster: Arc<LocalCluster>,
-    /// The node that an injected fault may have stopped.
-    pub faulty_node: Cell<Option<NodeId>>,
+    /// The nodes that an injected fault may have stopped.
+    pub faulty_nodes: RefCell<Vec<NodeId>>,
+    /// The shards that `--faults lose-shard` may stop.
+    pub spare_shards: RefCell<Vec<ShardId>>,
 }
 
 impl LocalTarget {
@@ -24,7 +26,11 @@ impl LocalTarget {
             node_arguments: options.node_arguments.clone(),
             ..ClusterOptions::new(binary, directory.join("cluster"), options.node_count)
         })?;
-        Ok(Self { cluster: cluster.into(), faulty_node: Cell::new(None) })
+        Ok(Self {
+            cluster: cluster.into(),
+            faulty_nodes: RefCell::default(),
+            spare_shards: RefCell::default(),
+        })
     }
 
     /// Runs a launcher operation, all of which block, on another thread.
@@ -41,7 +47,9 @@ impl LocalTarget {
         loop {
             tokio::time::sleep(Duration::from_millis(500)).await;
             for node in self.cluster.get_node_ids() {
-                if self.faulty_node.get() != Some(node) && self.cluster.get_pid(node).is_none() {
+                if !self.faulty_nodes.borrow().contains(&node)
+                    && self.cluster.get_pid(node).is_none()
+                {
                     let log = self.cluster.get_log_path(node);
                     return anyhow!("node={node} exited unexpectedly: see log={log:?}");
                 }

@@ -128,7 +128,7 @@ async fn run_worker<W: Workload>(
         state,
         schedule: schedule_receiver.await?,
         pacing: get_pacing(workload, context),
-        burst_size: context.options.burst_size,
+        burst_size: context.options.burst_size.unwrap_or(1),
         latency_limit_us: u64::from(context.options.ramp.max_p99_ms.unwrap_or(0)) * 1000,
         on_refusal: context.options.on_refusal,
         failure_class: workload.get_class_names().len(),

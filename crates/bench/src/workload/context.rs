@@ -16,7 +16,10 @@ use vatwork_types::ShardId;
 use crate::{
     HubPlacement,
     run::progress::Progress,
-    workload::{Clock, KeySampler, LoadOptions, Partition, Random, Recorder},
+    workload::{
+        Clock, KeyDistribution, KeySampler, LoadOptions, Partition, Random, Recorder,
+        key_sampler::ZIPF_EXPONENT,
+    },
 };
 
 const MODULES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/modules.rs"));
@@ -84,8 +87,13 @@ impl Context {
 
     /// `key_count` must be at least 1.
     pub fn create_key_sampler(&self, key_count: usize) -> KeySampler {
+        let is_zipf = self.options.distribution == KeyDistribution::Zipf;
+        self.create_zipf_sampler(if is_zipf { ZIPF_EXPONENT } else { 0.0 }, key_count)
+    }
+
+    pub fn create_zipf_sampler(&self, exponent: f64, key_count: usize) -> KeySampler {
         let drift = self.options.drift.map(|interval| (self.clock, interval));
-        KeySampler::new(self.options.distribution, key_count, drift)
+        KeySampler::new(exponent, key_count, drift)
     }
 
     /// `weights` are the relative frequencies of the targets, each with its shard.

@@ -5,9 +5,9 @@ use std::time::Duration;
 use rand::Rng;
 use rand_distr::weighted::WeightedAliasIndex;
 
-use crate::workload::{Clock, KeyDistribution, Random};
+use crate::workload::{Clock, Random};
 
-const ZIPF_EXPONENT: f64 = 0.99;
+pub(super) const ZIPF_EXPONENT: f64 = 0.99;
 /// Each step of a drift rotates the keys by this fraction of their number. It is far from every
 /// simple fraction, so the most frequent key does not return soon.
 const DRIFT_FRACTION: f64 = 0.618;
@@ -22,12 +22,7 @@ pub struct KeySampler {
 
 impl KeySampler {
     /// `drift` has the interval at which the ranks pass to other keys.
-    pub(super) fn new(
-        distribution: KeyDistribution,
-        key_count: usize,
-        drift: Option<(Clock, Duration)>,
-    ) -> Self {
-        let exponent = if distribution == KeyDistribution::Zipf { ZIPF_EXPONENT } else { 0.0 };
+    pub(super) fn new(exponent: f64, key_count: usize, drift: Option<(Clock, Duration)>) -> Self {
         let weights: Vec<_> = (1..=key_count).map(|rank| (rank as f64).powf(-exponent)).collect();
         let indexes =
             WeightedAliasIndex::new(weights.clone()).expect("key_count must be at least 1");
@@ -62,7 +57,7 @@ mod tests {
     fn drift_makes_another_key_the_most_frequent() {
         let interval = Duration::from_secs(3600);
         let clock = Clock::new(Instant::now(), interval.as_micros() as u64);
-        let sampler = KeySampler::new(KeyDistribution::Zipf, 1000, Some((clock, interval)));
+        let sampler = KeySampler::new(ZIPF_EXPONENT, 1000, Some((clock, interval)));
         let (mut random, mut counts) = (Random::seed_from_u64(1), [0; 1000]);
         (0..10_000).for_each(|_| counts[sampler.sample_index(&mut random)] += 1);
         assert_eq!((0..1000).max_by_key(|&index| counts[index]), Some(618));
@@ -71,10 +66,8 @@ mod tests {
     #[test]
     fn first_key_has_the_share_that_its_distribution_predicts() {
         // The sum of rank^-0.99 over 6,000 ranks is 9.666.
-        for (distribution, expected) in
-            [(KeyDistribution::Zipf, 1.0 / 9.666), (KeyDistribution::Uniform, 1.0 / 6000.0)]
-        {
-            let sampler = KeySampler::new(distribution, 6000, None);
+        for (exponent, expected) in [(ZIPF_EXPONENT, 1.0 / 9.666), (0.0, 1.0 / 6000.0)] {
+            let sampler = KeySampler::new(exponent, 6000, None);
             let mut random = Random::seed_from_u64(1);
             let count = (0..100_000).filter(|_| sampler.sample_index(&mut random) == 0).count();
             assert!((count as f64 / 1e5 - expected).abs() < 0.004, "count={count}");

@@ -43,6 +43,8 @@ pub enum Completion {
         /// The number of method deliveries that the operation took.
         message_count: u32,
     },
+    /// One message, whose answer the workload has delayed by `wait`. Its latency excludes that.
+    AnsweredAfterWait { class: usize, wait: Duration },
     /// The cluster or the client was overloaded, and the attempt had no effect.
     Refused { retry_after: Duration },
     /// The generator had no idle HTTP connection.
@@ -59,6 +61,11 @@ pub trait Workload: Send + Sync + 'static {
 
     fn get_name(&self) -> &'static str;
 
+    /// What `--rate` and the figures "per message" count.
+    fn get_unit_name(&self) -> &'static str {
+        "message"
+    }
+
     /// Latency is recorded separately for each class of operation.
     fn get_class_names(&self) -> &'static [&'static str];
 
@@ -67,6 +74,10 @@ pub trait Workload: Send + Sync + 'static {
 
     /// In messages per second.
     fn get_default_rate(&self, scale: f64) -> f64;
+
+    fn get_default_burst_size(&self, _seed: u64) -> u32 {
+        1
+    }
 
     async fn deploy(&self, context: &Context) -> Result<(Self::Deployment, Self::Controller)>;
 

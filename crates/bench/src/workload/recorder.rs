@@ -78,11 +78,7 @@ pub struct Recorder {
 impl Recorder {
     /// Records a violation unless `actual == expected`.
     pub fn check_value<T: Debug + PartialEq>(&self, name: &str, actual: T, expected: T) {
-        self.record(if actual == expected {
-            Event::AnswersVerified { count: 1 }
-        } else {
-            Event::WrongAnswer { description: format!("{name}={actual:?}: expected {expected:?}") }
-        });
+        self.record(compare_values(name, actual, expected));
     }
 
     pub fn record(&self, event: Event) {
@@ -91,5 +87,14 @@ impl Recorder {
         if block.get_byte_count() >= BLOCK_BYTES {
             self.output.lock().write_block(&mut block);
         }
+    }
+}
+
+/// Returns a violation unless `actual == expected`.
+pub fn compare_values<T: Debug + PartialEq>(name: &str, actual: T, expected: T) -> Event {
+    if actual == expected {
+        Event::AnswersVerified { count: 1 }
+    } else {
+        Event::WrongAnswer { description: format!("{name}={actual:?}: expected {expected:?}") }
     }
 }

@@ -4,6 +4,7 @@ use anyhow::{Result, anyhow, ensure};
 use vatwork_bench::{
     HubPlacement, Interface, Report, RunOptions,
     counters::{Counters, FanIn, FanInOptions, NoisyNeighbor, NoisyNeighborOptions},
+    lifecycle::{Lifecycle, LifecycleOptions},
     run_workload,
     settlement::{Settlement, SettlementOptions},
 };
@@ -14,6 +15,8 @@ use crate::output::OutputOptions;
 enum WorkloadName {
     /// Trades and single calls while the admin hub and other components are upgraded
     Settlement,
+    /// Trades that each spawn a contract with a deadline, while hubs and accounts are upgraded
+    Lifecycle,
     /// Calls to 6,000 components, each of which reads, adds, writes and replies
     Call,
     /// A calls B calls C, and the reply returns through all three
@@ -35,7 +38,9 @@ pub struct Arguments {
     options: Box<RunOptions>,
     #[command(flatten, next_help_heading = "Settlement workload")]
     settlement: SettlementOptions,
-    /// The shard of the hub of `settlement` or `fan-in`: `any`, a new `dedicated` one, or a number
+    #[command(flatten, next_help_heading = "Lifecycle workload")]
+    lifecycle: LifecycleOptions,
+    /// The shard of the workload's hubs: `any`, a new `dedicated` one, or a number
     #[arg(long, value_name = "SHARD", default_value = "any", help_heading = "Load")]
     hub_placement: HubPlacement,
     #[command(flatten, next_help_heading = "Fan-in workload")]
@@ -45,8 +50,16 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { workload, output, options, settlement, hub_placement, fan_in, noisy_neighbor } =
-        arguments;
+    let Arguments {
+        workload,
+        output,
+        options,
+        settlement,
+        lifecycle,
+        hub_placement,
+        fan_in,
+        noisy_neighbor,
+    } = arguments;
     let report = match workload {
         WorkloadName::Settlement => {
             ensure!(
@@ -55,6 +68,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             );
             run_workload(Settlement::new(settlement, hub_placement), *options)
         }
+        WorkloadName::Lifecycle => run_workload(Lifecycle::new(lifecycle, hub_placement), *options),
         WorkloadName::Call => run_workload(Counters::Call, *options),
         WorkloadName::Chain => run_workload(Counters::Chain, *options),
         WorkloadName::Hub => run_workload(Counters::Hub, *options),
