@@ -30,5 +30,5 @@ The probe of one overflow stays, because `RUSTFLAGS` overrides the profile witho
 
 - A module of the 0.3 SDK from plain Cargo can still have a wrapping dependency. It cannot be told from one that `vatwork build` made.
 - Such a module's varying defaults are unknown, and stored samples are read as "not constant".
-- Three kinds of constant default stay unknown: in a type with `#[serde(bound)]` on a member, in value types that share a name, and beyond 1 MiB. Refusing each
-  field without a declared value would also refuse the second kind, whose layout is a copy without declarations.
+
+Three kinds of constant default at first [stayed unknown](../bugs/confirmed-constant-defaults.md).

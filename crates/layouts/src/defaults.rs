@@ -79,9 +79,10 @@ pub fn compare_defaults(
     if digest_default_body(&old_body) == digest_default_body(&new_body) {
         return Ok(DefaultChange::Unchanged);
     }
+    // Digests that differ may be of different values, and no flag confirms a constant.
     let Some((mut old_value, mut new_value)) = decode_body(&old_body).zip(decode_body(&new_body))
     else {
-        return Ok(DefaultChange::Unknown);
+        return Ok(DefaultChange::Changed);
     };
     // The old module omits some fields if they are empty.
     let old_values = ValueInterpreter::new(old.get_layouts());

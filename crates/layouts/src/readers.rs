@@ -56,6 +56,8 @@ struct ReaderComparison<'a> {
     pending: Vec<([TypeIndex; 3], Discards, String)>,
     visited: FxHashSet<([TypeIndex; 3], Discards)>,
     causes: Vec<String>,
+    /// The collection handles that were reached.
+    handles: Vec<[TypeIndex; 3]>,
 }
 
 /// How the values that `new` reads from the records of `owner` that `writer` wrote would differ from
@@ -91,7 +93,7 @@ pub fn list_changed_readings(
     let mut has_differing_pair = false;
     for (running_index, running_type) in value_types[0].iter().enumerate() {
         for (new_index, new_type) in value_types[1].iter().enumerate() {
-            let causes = compare_readers(owner, writer, [*running_type, *new_type], check)?;
+            let causes = compare_readers(owner, writer, [*running_type, *new_type], check)?.causes;
             has_differing_pair |= !causes.is_empty();
             for (side, index) in [running_index, new_index].into_iter().enumerate() {
                 let least = &mut least_causes[side][index];
@@ -102,6 +104,14 @@ pub fn list_changed_readings(
         }
     }
     let causes = BTreeSet::from_iter(least_causes.into_iter().flatten().flatten().flatten());
+    let declares_handles = |module: &ModuleDescription| module.get_layouts().find_receivers().is_some();
+    if causes.is_empty() && has_differing_pair && declares_handles(running) && declares_handles(new) {
+        let mut causes = BTreeSet::new();
+        for types in collect_entry_readers(owner, check)? {
+            causes.extend(compare_readers(owner, writer, types, check)?.causes);
+        }
+        return Ok(causes.into_iter().collect());
+    }
     if causes.is_empty()
         && has_differing_pair
         && (check.can_migrate || !check.allows_broken_callers)
@@ -115,35 +125,48 @@ pub fn list_changed_readings(
     Ok(causes.into_iter().collect())
 }
 
-/// `running_type` and `new_type` are those as which the two modules read the records.
-fn compare_readers(
-    owner: &SchemaOwner,
-    writer: &ModuleDescription,
-    [running_type, new_type]: [TypeIndex; 2],
+/// The value types as which the running and the new module read each collection of the schema `entry`.
+fn collect_entry_readers(
+    entry: &SchemaOwner,
     check: &RecordCheck,
-) -> Result<Vec<String>> {
+) -> Result<BTreeSet<[TypeIndex; 2]>> {
+    let RecordCheck { running, new, .. } = *check;
+    let get_record_type =
+        |module: &ModuleDescription, owner: &SchemaOwner| Some(module.find_record(owner)?.1.value);
+    let find_value_type = |module: &ModuleDescription, handle| {
+        let Type::Collection(collection) = module.get_type(handle) else { return None };
+        let owner = SchemaOwner::Entry(collection.entry_schema.clone()?);
+        let value = module.find_handle_value(handle).or_else(|| get_record_type(module, &owner))?;
+        Some((owner, value))
+    };
+    let holders = running.iter_owners().filter(|owner| !matches!(owner, SchemaOwner::Entry(_)));
+    let mut pending = Vec::from_iter(holders.filter_map(|owner| {
+        Some((owner.clone(), [get_record_type(running, owner)?, get_record_type(new, owner)?]))
+    }));
+    let mut readers = BTreeSet::new();
+    while let Some((owner, types)) = pending.pop() {
+        for [_, running_handle, new_handle] in compare_readers(&owner, running, types, check)?.handles {
+            if let Some((owner, running_type)) = find_value_type(running, running_handle)
+                && let Some((_, new_type)) = find_value_type(new, new_handle)
+                && readers.insert((owner.clone(), [running_type, new_type]))
+            {
+                pending.push((owner, [running_type, new_type]));
+            }
+        }
+    }
+    Ok(readers.into_iter().filter(|(owner, _)| owner == entry).map(|(_, types)| types).collect())
+}
+
+/// `running_type` and `new_type` are those as which the two modules read the records.
+fn compare_readers<'a>(
+    owner: &SchemaOwner,
+    writer: &'a ModuleDescription,
+    [running_type, new_type]: [TypeIndex; 2],
+    check: &'a RecordCheck,
+) -> Result<ReaderComparison<'a>> {
     let RecordCheck { running, new, can_migrate, budget, .. } = *check;
     let (modules, are_defaults_confirmed) = ([writer, running, new], check.allows_broken_callers);
-    let Some(schema) = writer.find_schema(owner) else { return Ok(Vec::new()) };
-    budget.add_steps(1)?;
-    let readers = match (
-        writer.find_reader(owner, schema.version, budget)?,
-        running.find_reader_of_type(owner, running_type, schema.version, budget)?,
-        new.find_reader_of_type(owner, new_type, schema.version, budget)?,
-    ) {
-        (Some(written), Some(running), Some(new)) => [written, running, new],
-        _ => return Ok(Vec::new()),
-    };
-    let mut discards = Discards::default();
-    discards.add_versions(readers.map(|reader| reader.version));
-    let mut pending = vec![(readers.map(|reader| reader.body), discards, String::new())];
-    if let [Some(written), Some(running), Some(new)] =
-        modules.map(|module| Some(module.find_record(owner)?.1.input?.outcomes))
-    {
-        let awaited = Discards { is_awaited: true, ..Discards::default() };
-        pending.push(([written, running, new], awaited, "outcomes".into()));
-    }
-    let (visited, causes) = Default::default();
+    let (pending, visited, causes, handles) = Default::default();
     let mut comparison = ReaderComparison {
         modules,
         are_defaults_confirmed,
@@ -152,23 +175,43 @@ fn compare_readers(
         pending,
         visited,
         causes,
+        handles,
     };
+    let Some(schema) = writer.find_schema(owner) else { return Ok(comparison) };
+    budget.add_steps(1)?;
+    let readers = match (
+        writer.find_reader(owner, schema.version, budget)?,
+        running.find_reader_of_type(owner, running_type, schema.version, budget)?,
+        new.find_reader_of_type(owner, new_type, schema.version, budget)?,
+    ) {
+        (Some(written), Some(running), Some(new)) => [written, running, new],
+        _ => return Ok(comparison),
+    };
+    let mut discards = Discards::default();
+    discards.add_versions(readers.map(|reader| reader.version));
+    comparison.pending.push((readers.map(|reader| reader.body), discards, String::new()));
+    if let [Some(written), Some(running), Some(new)] =
+        modules.map(|module| Some(module.find_record(owner)?.1.input?.outcomes))
+    {
+        let awaited = Discards { is_awaited: true, ..Discards::default() };
+        comparison.pending.push(([written, running, new], awaited, "outcomes".into()));
+    }
     while let Some((types, discards, path)) = comparison.pending.pop() {
         comparison.visit_types(types, discards, &path)?;
     }
-    Ok(comparison.causes)
+    Ok(comparison)
 }
 
 impl<'a> ReaderComparison<'a> {
     /// Skips the types that add nothing to the encoding of a value. Also returns its schema version.
-    fn unwrap_type(&self, side: usize, mut index: TypeIndex) -> Result<(&'a Type, u32)> {
+    fn unwrap_type(&self, side: usize, mut index: TypeIndex) -> Result<(TypeIndex, u32)> {
         let mut version = 1;
         loop {
             self.budget.add_steps(1)?;
             match self.modules[side].get_type(index) {
                 Type::Named(named) => (index, version) = (named.body, version.max(named.version)),
                 Type::Optional(value) => index = *value,
-                body => return Ok((body, version)),
+                _ => return Ok((index, version)),
             }
         }
     }
@@ -186,7 +229,12 @@ impl<'a> ReaderComparison<'a> {
         let [written, running, new] = [0, 1, 2].map(|side| self.unwrap_type(side, types[side]));
         let unwrapped = [written?, running?, new?];
         discards.add_versions(unwrapped.map(|(_, version)| version));
-        match unwrapped.map(|(body, _)| body) {
+        let types = unwrapped.map(|(index, _)| index);
+        match [0, 1, 2].map(|side| self.modules[side].get_type(types[side])) {
+            [Type::Collection(_), Type::Collection(_), Type::Collection(_)] => {
+                self.handles.push(types);
+                Ok(())
+            }
             bodies @ [Type::Struct(written), Type::Struct(running), Type::Struct(new)] => {
                 let fields = [written, running, new].map(|side| &side.fields[..]);
                 self.visit_fields(bodies, fields, discards, path)

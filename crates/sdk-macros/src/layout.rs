@@ -57,23 +57,7 @@ pub fn generate_value_shape(
     input: &DeriveInput,
     carries_unknown_fields: bool,
 ) -> Result<TokenStream> {
-    let members: Vec<_> = match &input.data {
-        Data::Struct(definition) => definition.fields.iter().map(|field| &field.attrs).collect(),
-        Data::Enum(definition) => (definition.variants.iter())
-            .flat_map(|variant| {
-                variant.fields.iter().map(|field| &field.attrs).chain([&variant.attrs])
-            })
-            .collect(),
-        Data::Union(_) => Vec::new(),
-    };
-    let has_member_bound = members
-        .into_iter()
-        .any(|attributes| SerdeOptions::parse(attributes).is_ok_and(|member| member.has_bound));
-    let options = SerdeOptions {
-        carries_unknown_fields,
-        has_member_bound,
-        ..SerdeOptions::parse(&input.attrs)?
-    };
+    let options = SerdeOptions { carries_unknown_fields, ..SerdeOptions::parse(&input.attrs)? };
     match &input.data {
         Data::Struct(_) if options.tag.is_some() => {
             Err(Error::new_spanned(&input.ident, "#[data] supports #[serde(tag)] only on an enum"))
@@ -231,7 +215,7 @@ fn generate_field_default(
     })
 }
 
-/// The `DefaultSource` of a field. There is none if it may need a `#[serde(bound)]`, which `Layout` lacks.
+/// The `DefaultSource` of a field.
 fn generate_default_source(
     Field { ident, ty, .. }: &Field,
     options: &SerdeOptions,
@@ -239,7 +223,7 @@ fn generate_default_source(
 ) -> Result<Option<TokenStream>> {
     let is_of_container = options.default.is_none();
     let owner = if is_of_container { container } else { options };
-    if owner.default.is_none() || container.has_member_bound {
+    if owner.default.is_none() {
         return Ok(None);
     }
     let function = owner.default_function.as_deref().unwrap_or("::std::default::Default::default");

@@ -44,9 +44,6 @@ pub struct SerdeOptions {
     /// Whether the struct has a member of type `UnknownFields`.
     pub carries_unknown_fields: bool,
     pub uses_serde_bytes: bool,
-    pub has_bound: bool,
-    /// Whether a field or a variant of this container has the option `bound`.
-    pub has_member_bound: bool,
     /// The element of [`EMPTINESS_PREDICATES`] that `skip_serializing_if` names.
     pub emptiness_predicate: Option<&'static str>,
     /// The options that a `type_name` shows, such as ` #[tag="type"]`.
@@ -76,8 +73,7 @@ impl SerdeOptions {
             _ => None,
         };
         match (name.as_str(), value) {
-            ("crate" | "expecting", _) => {}
-            ("bound", _) => self.has_bound = true,
+            ("bound" | "crate" | "expecting", _) => {}
             ("default", None) => self.default = Some(DefaultOption::Trait),
             ("default", path) => {
                 (self.default, self.default_function) = (Some(DefaultOption::Function), path)

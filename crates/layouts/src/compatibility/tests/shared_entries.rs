@@ -53,15 +53,38 @@ fn default_of_each_type_is_compared() {
 }
 
 #[test]
-fn differing_defaults_are_unknown() {
-    let rebuilt = Manifest { version: "rebuilt".into(), ..declare_ledger::<Low, High>() };
+fn each_collection_must_keep_its_default_whatever_the_flags() {
     let mut component = create_component(declare_ledger::<Low, High>());
-    component.upgrade(declare_ledger::<Low, High>());
+    component.upgrade(Manifest { version: "rebuilt".into(), ..declare_ledger::<Low, High>() });
     component.assert_refused(declare_ledger::<High, Low>(), "vatwork migrate");
-    component.can_migrate = false;
-    component.assert_refused(rebuilt.clone(), "--allow-removed-methods");
-    component.allows_broken_callers = true;
-    component.upgrade(rebuilt);
+    (component.can_migrate, component.allows_broken_callers) = (false, true);
+    component.assert_refused(declare_ledger::<High, Low>(), "keep the default");
+    component.upgrade(declare_ledger::<OtherLow, High>());
+}
+
+#[test]
+fn nested_collection_must_keep_its_default() {
+    let mut component = Component::with_record(declare_ledger::<Queue<Unlimited>, Queue<Unlimited>>());
+    component.add_record(&SchemaOwner::Entry("Balance".into()));
+    component.upgrade(declare_ledger::<Queue<Low>, Queue<High>>());
+    (component.can_migrate, component.allows_broken_callers) = (false, true);
+    component.assert_refused(declare_ledger::<Queue<High>, Queue<Low>>(), "keep the default");
+    component.upgrade(declare_ledger::<Queue<OtherLow>, Queue<High>>());
+}
+
+#[data]
+struct Bounded<T> {
+    #[serde(bound = "T: Data")]
+    amount: T,
+    #[serde(default = "get_low_limit")]
+    limit: u64,
+}
+
+#[test]
+fn default_beside_a_member_with_a_bound_is_declared() {
+    let layouts = declare_state::<Bounded<u64>>().layouts.unwrap();
+    let values = layouts.iter_default_values().map(|(_, field, hex)| (&*field.name, hex));
+    assert_eq!(Vec::from_iter(values), [("limit", "0a")]);
 }
 
 #[test]

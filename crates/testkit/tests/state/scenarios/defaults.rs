@@ -1,6 +1,7 @@
 //! Defaults that need a delivery, or that are large.
 
 use vatwork_engine::describe_module;
+use vatwork_sdk::prelude::UpgradeOptions;
 
 use super::{Deployment, assert_contains, build_module, edit_source};
 use crate::compiler::{CURRENT_SDK, skip_build_checks};
@@ -69,6 +70,10 @@ fn default_above_the_declared_size_is_compared() {
     ledger.upgrade(&first).unwrap();
     ledger.upgrade(&rebuilt).unwrap();
     assert_contains(&ledger.upgrade(&changed).unwrap_err(), "default may differ");
+    let admin = ledger.cluster.get_admin(ledger.root);
+    ledger.cluster.call(admin.suspend()).unwrap();
+    let options = UpgradeOptions { allow_removed_methods: true, ..Default::default() };
+    assert_contains(&ledger.upgrade_with(&changed, options).unwrap_err(), "keep the default");
 }
 
 #[test]
