@@ -59,6 +59,7 @@ open bugs.
 - [Mapping stateless HTTP requests onto sessions](design/http-api.md)
 - [Keys that outlast their session](design/idempotency-keys.md)
 - [Admitting requests as fast as they are delivered](design/ingress-queue.md)
+- [The pool of idle instances](design/instance-pool.md)
 - [What each interface costs](design/interface-costs.md)
 - [The isolation mechanisms on 80 machines](design/isolation-runs.md)
 - [Isolation in the simulator](design/isolation-simulation.md)
@@ -181,6 +182,7 @@ open bugs.
 - [A closed pipe makes the next rollback do nothing](bugs/closed-pipe-repeats-rollback.md)
 - [Closing a session deleted its idempotency keys](bugs/closed-session-lost-keys.md)
 - [Closed HTTP sessions filled a client's session limit](bugs/closed-sessions-at-limit.md)
+- [A flag confirmed changed constant defaults](bugs/confirmed-constant-defaults.md)
 - [A Rust client of release 0.2 read a key's conflict as a lost shard](bugs/conflict-reads-as-lost-shard.md)
 - [The manual contradicted itself, or promised less than the requirements](bugs/contradictions-in-the-manual.md)
 - [Converting an old backup exposes its rows](bugs/conversion-exposes-archive.md)

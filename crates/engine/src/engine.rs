@@ -8,7 +8,8 @@ use vatwork_types::engine::{Engine, Execution, ExecutionLimits, GuestModule, Mod
 
 use crate::{
     execution::FiberExecution,
-    instance::{EntryPoint, InstancePool},
+    instance::EntryPoint,
+    instance_pool::InstancePool,
     linking::CompiledModule,
     module_cache::{CacheEntry, ModuleCache},
 };
@@ -63,13 +64,7 @@ impl GuestModule for PooledModule {
     }
 
     fn begin_execution(&self, delivery: Vec<u8>, limits: ExecutionLimits) -> Box<dyn Execution> {
-        let module = &self.compiled.linked;
-        // Compilation instantiated this module once, so a failure here means that the process is
-        // out of memory. That is a crash of this node; as a trap it would change the call's answer.
-        let instance = self
-            .pool
-            .take_instance(module.hash)
-            .unwrap_or_else(|| module.create_instance().expect("cannot allocate a Wasm instance"));
+        let instance = self.pool.take_or_create_instance(&self.compiled.linked);
         let pool = self.pool.clone();
         Box::new(FiberExecution::new(instance, pool, EntryPoint::Deliver, delivery, limits))
     }

@@ -15,7 +15,8 @@ use wasmtime::Trap;
 use crate::{
     host_failure::describe_guest_error,
     imports::SYSCALL_HANDLER,
-    instance::{EntryPoint, GuestInstance, InstancePool},
+    instance::{EntryPoint, GuestInstance},
+    instance_pool::InstancePool,
 };
 
 /// Fuel for one syscall, on top of one unit for each byte of its request and result.

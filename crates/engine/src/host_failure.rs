@@ -8,7 +8,7 @@ use std::io;
 
 use wasmtime::{Error, Memory, MemoryType, OutOfMemory, Store};
 
-use crate::{instance::MAX_IDLE_INSTANCE_COUNT, machine_code::ENGINE};
+use crate::{instance_pool::MAX_IDLE_INSTANCE_COUNT, machine_code::ENGINE};
 
 /// A guest's own memory, and its card table.
 const MEMORIES_PER_INSTANCE: usize = 2;

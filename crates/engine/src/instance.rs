@@ -1,6 +1,9 @@
-//! Reusable instances and the pool of idle ones.
+//! An instance that serves one delivery after another.
 
-use std::{cell::RefCell, collections::VecDeque, ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, Weak},
+};
 
 use vatwork_abi::{Completion, ModuleHash};
 use vatwork_types::engine::ExecutionLimits;
@@ -14,7 +17,7 @@ use crate::{
     memory_image::MemoryImage,
 };
 
-pub(crate) const MAX_IDLE_INSTANCE_COUNT: usize = 32;
+const OS_PAGE_BYTES: usize = 4096;
 const TRAP_QUERY_FUEL: u64 = 1000;
 
 /// An export that the engine calls.
@@ -27,7 +30,9 @@ pub(crate) enum EntryPoint {
 }
 
 pub(crate) struct GuestInstance {
-    module: ModuleHash,
+    pub module: ModuleHash,
+    /// Dangles once the module's cache entry is gone.
+    pub module_token: Weak<()>,
     store: Store<GuestContext>,
     describe: TypedFunc<(), ()>,
     describe_defaults: Option<TypedFunc<(), ()>>,
@@ -38,6 +43,9 @@ pub(crate) struct GuestInstance {
     card_table: Memory,
     /// Empty between resets.
     dirty_ranges: Vec<Range<usize>>,
+    /// For each page of `memory`, whether a delivery has written to it. And their number.
+    written_pages: Vec<bool>,
+    written_page_count: usize,
     initial_memory: Arc<MemoryImage>,
     initial_globals: Vec<(Global, Val)>,
 }
@@ -63,6 +71,9 @@ impl GuestInstance {
         Ok(Box::new(Self {
             module: module.hash,
             initial_globals: initial_globals.collect(),
+            module_token: Arc::downgrade(&module.token),
+            written_pages: vec![false; memory.data_size(&store) / OS_PAGE_BYTES],
+            written_page_count: 0,
             initial_memory: module
                 .initial_memory
                 .get_or_init(|| MemoryImage::from_memory(memory.data(&store)).into())
@@ -85,6 +96,11 @@ impl GuestInstance {
             dirty_ranges: Vec::new(),
             store,
         }))
+    }
+
+    /// The part of the guest's memory that the operating system has had to allocate.
+    pub fn get_resident_bytes(&self) -> usize {
+        self.initial_memory.data.len() + self.written_page_count * OS_PAGE_BYTES
     }
 
     pub fn take_output(&mut self) -> Option<Vec<u8>> {
@@ -160,7 +176,7 @@ impl GuestInstance {
     }
 
     /// Restores the state after instantiation. Returns false if memory grew, which Wasm cannot undo.
-    fn reset_state(&mut self) -> bool {
+    pub fn reset_state(&mut self) -> bool {
         let memory_bytes = self.memory.data_size(&self.store);
         if memory_bytes != self.initial_memory.memory_bytes {
             return false;
@@ -169,6 +185,10 @@ impl GuestInstance {
         self.dirty_ranges.extend(drain_dirty_ranges(cards, memory_bytes));
         let memory = self.memory.data_mut(&mut self.store);
         for range in self.dirty_ranges.drain(..) {
+            let pages = range.start / OS_PAGE_BYTES..range.end.div_ceil(OS_PAGE_BYTES);
+            for is_written in &mut self.written_pages[pages] {
+                self.written_page_count += usize::from(!std::mem::replace(is_written, true));
+            }
             self.initial_memory.restore_range(memory, range);
         }
         for (global, value) in &self.initial_globals {
@@ -176,29 +196,5 @@ impl GuestInstance {
         }
         self.store.data_mut().input = Vec::new();
         true
-    }
-}
-
-/// One thread's idle instances, most recently used first. Each is in its initial state.
-#[derive(Default)]
-pub(crate) struct InstancePool(RefCell<VecDeque<Box<GuestInstance>>>);
-
-impl InstancePool {
-    pub fn clear(&self) {
-        self.0.borrow_mut().clear();
-    }
-
-    pub fn take_instance(&self, module: ModuleHash) -> Option<Box<GuestInstance>> {
-        let mut instances = self.0.borrow_mut();
-        let index = instances.iter().position(|instance| instance.module == module)?;
-        instances.remove(index)
-    }
-
-    pub fn release_instance(&self, mut instance: Box<GuestInstance>) {
-        if instance.reset_state() {
-            let mut instances = self.0.borrow_mut();
-            instances.push_front(instance);
-            instances.truncate(MAX_IDLE_INSTANCE_COUNT);
-        }
     }
 }

@@ -11,6 +11,7 @@ mod execution;
 mod host_failure;
 mod imports;
 mod instance;
+mod instance_pool;
 mod instrument;
 mod linking;
 mod machine_code;
@@ -21,6 +22,7 @@ pub mod toolchain;
 pub use build_checks::add_overflow_section;
 pub use engine::WasmtimeEngine;
 pub use host_failure::{AddressSpaceError, check_address_space};
+pub use instance_pool::get_instance_miss_count;
 pub use linking::{InvalidModule, describe_module};
 pub use machine_code::{
     COMPILER_FINGERPRINT,

@@ -45,6 +45,8 @@ pub struct InvalidModule {
 /// Machine code with its imports resolved.
 pub(crate) struct LinkedModule {
     pub hash: ModuleHash,
+    /// Lets an instance know whether this still exists.
+    pub token: Arc<()>,
     pub template: InstancePre<GuestContext>,
     pub global_names: Vec<String>,
     /// Captured from the first instance.
@@ -107,6 +109,7 @@ pub(crate) fn link_module(wasm: &[u8], code_cache: Option<&CodeCache>) -> Result
     };
     Ok(LinkedModule {
         hash: hash_module(wasm),
+        token: Arc::default(),
         template: LINKER.instantiate_pre(&module)?,
         global_names: instrumented.global_names,
         initial_memory: OnceLock::new(),

@@ -76,5 +76,5 @@ fn refused_memory_stops_the_process_and_only_a_guests_own_failure_is_a_trap() {
 
     check_address_space(2).unwrap();
     let refusal = run_with_limit(ADDRESS_SPACE, 64 << 30, || check_address_space(2)).unwrap();
-    assert!(refusal.unwrap_err().to_string().contains("instance_count=64"));
+    assert!(refusal.unwrap_err().to_string().contains("instance_count=512"));
 }

@@ -104,8 +104,10 @@ pub fn list_changed_readings(
         }
     }
     let causes = BTreeSet::from_iter(least_causes.into_iter().flatten().flatten().flatten());
-    let declares_handles = |module: &ModuleDescription| module.get_layouts().find_receivers().is_some();
-    if causes.is_empty() && has_differing_pair && declares_handles(running) && declares_handles(new) {
+    let declares_handles =
+        |module: &ModuleDescription| module.get_layouts().find_receivers().is_some();
+    if causes.is_empty() && has_differing_pair && declares_handles(running) && declares_handles(new)
+    {
         let mut causes = BTreeSet::new();
         for types in collect_entry_readers(owner, check)? {
             causes.extend(compare_readers(owner, writer, types, check)?.causes);
@@ -145,7 +147,9 @@ fn collect_entry_readers(
     }));
     let mut readers = BTreeSet::new();
     while let Some((owner, types)) = pending.pop() {
-        for [_, running_handle, new_handle] in compare_readers(&owner, running, types, check)?.handles {
+        for [_, running_handle, new_handle] in
+            compare_readers(&owner, running, types, check)?.handles
+        {
             if let Some((owner, running_type)) = find_value_type(running, running_handle)
                 && let Some((_, new_type)) = find_value_type(new, new_handle)
                 && readers.insert((owner.clone(), [running_type, new_type]))

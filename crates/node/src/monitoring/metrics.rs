@@ -57,6 +57,7 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("process_fsync_count_total", Counter, |node| node.process.counters.fsync_count, "Syncs of the log."),
     ("process_log_bytes_total", Counter, |node| node.process.counters.log_bytes, "Bytes written to the log."),
     ("process_log_write_us_total", Counter, |node| node.process.counters.log_write_us, "Time spent writing and syncing the log."),
+    ("process_instance_miss_count_total", Counter, |_| vatwork_engine::get_instance_miss_count(), "Deliveries that had to create a Wasm instance, because the pool had none or the last one's memory grew."),
     ("process_dropped_packet_count_total", Counter, |node| node.process.counters.dropped_packet_count, "Packets dropped because a peer's queue was full or its address unknown."),
 ];
 

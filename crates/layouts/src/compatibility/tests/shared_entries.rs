@@ -64,7 +64,8 @@ fn each_collection_must_keep_its_default_whatever_the_flags() {
 
 #[test]
 fn nested_collection_must_keep_its_default() {
-    let mut component = Component::with_record(declare_ledger::<Queue<Unlimited>, Queue<Unlimited>>());
+    let mut component =
+        Component::with_record(declare_ledger::<Queue<Unlimited>, Queue<Unlimited>>());
     component.add_record(&SchemaOwner::Entry("Balance".into()));
     component.upgrade(declare_ledger::<Queue<Low>, Queue<High>>());
     (component.can_migrate, component.allows_broken_callers) = (false, true);
