@@ -7,6 +7,7 @@ A repeated `upgrade` likewise started one more incarnation. [The manual](../../d
 
 **Cause.** `perform_switch` recognizes a repetition by the key in the current incarnation's history record. The commands of 0.3 leave no key of that form.
 
-**Open.** No fix was attempted. `rollback` could require `--to` if that record has no such key and the history shows a return to an earlier module.
+**Fix.** `rollback` requires `--to` if the current incarnation returned to the module before last, unless an `upgrade` command started it. That also covers `rollout rollback`
+and a program's own rollback, which a `rollback` used to undo. A repeated `upgrade` of 0.3 starts one more incarnation, as it did under 0.3.
 
-**Test.** `known/rollback_of_release_0_3_is_undone`, an expected failure.
+**Tests.** `known/rollback_of_release_0_3_is_undone`.

@@ -7,6 +7,12 @@
 
 **Cause.** The delivery that passes a resolver on sets its `has_prior_effects`. Release 0.3 stored no such bit, so its resolvers read as unflagged.
 
-**Open.** No fix was attempted. The conversion would have to flag each forwarded resolver in the queues, the channels and the followers.
+**Fix.** The stored form was inverted. The four roles of a call that 0.3 wrote now mean "may have had effects", and four new ones mean "had none". So no row is converted, and a flagged
+resolver is 4 bytes shorter than with the high bit that this replaced.
 
-**Test.** `known/tail_call_of_release_0_3_reads_as_no_effect`, an expected failure.
+The first idea was a conversion that flags each forwarded resolver in the queues, the channels and the followers. It would rewrite the large tables, and miss a tail call to the
+component itself, whose role stays `Call`.
+
+**Cost.** Any rejection of a call that was pending during the upgrade has an unknown outcome, even if it had no effect.
+
+**Tests.** `known/tail_call_of_release_0_3_reads_as_no_effect`.

@@ -29,4 +29,4 @@ end a chain whose earlier calls can still be refused.
 - A call to a full queue or a full disk waits, where it used to fail at once. A default session's memory grows with the calls that the program leaves unanswered. A limit was considered, and would have refused batches that
   work today with shedding off.
 - Tasks that share a session see each other's refusals.
-- A refusal because the target's name was released stops no call to another object of that component. A row for such names would let a client above its quota store a million.
+- At first a refusal for a released name stored no row, since a client above its quota could store a million. [Those rows are now charged](../bugs/released-target-leaves-gap.md).

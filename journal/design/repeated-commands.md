@@ -32,4 +32,4 @@ This deleted the marker files, the reported state of a reservation, `Admin.clear
 
 ## Limits
 
-`rollout rollback` and a program's own `Admin.upgrade` count as upgrades, so `rollback` undoes them. So do the rollbacks of 0.3, whose keys were cleared.
+The history cannot tell `rollout rollback`, a program's own rollback or one of 0.3 from an upgrade. After those, `rollback` [requires `--to`](../bugs/rollback-of-release-0-3.md).

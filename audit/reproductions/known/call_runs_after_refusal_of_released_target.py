@@ -1,10 +1,4 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A default session pipelines a call to a reference that it has released, and then one to another object of
-#   that component
-# effect: The first is refused, and the second [runs anyway](journal/bugs/released-target-leaves-gap.md), before the
-#   program has read the refusal.
-# avoid: Do not use a reference after releasing it or an equal one.
+# test: pass
 """A pipelined call must not run after an unread refusal of a call to a released object of the same component.
 
 In the control the first call is refused for a released argument instead.

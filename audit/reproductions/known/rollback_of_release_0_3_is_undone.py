@@ -1,8 +1,4 @@
-# test: fail requires=release-0.3
-# known issue: Other defects
-# trigger: A `rollback` or `upgrade` that release 0.3 completed is repeated under 0.4
-# effect: It [acts again](journal/bugs/rollback-of-release-0-3.md), so a `rollback` returns to the faulty module.
-# avoid: Pass `--to N`, or check the module with `vatwork inspect` first.
+# test: pass requires=release-0.3
 """`rollback` must change nothing if a `rollback` of release 0.3 started the current incarnation.
 
 In the control the current binary performs both rollbacks.

@@ -1,9 +1,4 @@
-# test: fail requires=release-0.3
-# known issue: Lost data and wrong answers
-# trigger: Under release 0.3 a method commits an effect and passes on its result, and the callee fails after the
-#   upgrade to 0.4
-# effect: The caller is told that the call [had no effect](journal/bugs/tail-call-of-release-0-3.md).
-# avoid: Let pending calls settle before the upgrade, and treat the outcome of the others as unknown.
+# test: pass requires=release-0.3
 """A method commits a debit under release 0.3, and its tail call traps after the upgrade. The outcome must be unknown.
 
 The payee is suspended until the node has restarted. The control makes the call after the restart.

@@ -94,7 +94,7 @@ pub struct Resolver {
     pub wait_count: u32,
     /// Only the watchers of its creating delivery can get the outcome; see [`crate::ordering::exits`].
     pub is_private: bool,
-    /// A delivery of the call has committed effects, and then passed this resolver on; see
+    /// A delivery of the call may have committed effects, and then passed this resolver on; see
     /// [`crate::delivery::forwarded_rejections`].
     pub has_prior_effects: bool,
 }
@@ -110,14 +110,21 @@ struct StoredResolver {
 
 const MAX_STORED_WAIT_COUNT: u32 = (1 << 28) - 1;
 const PRIVATE_FLAG: u32 = 1 << 30;
-const PRIOR_EFFECTS_FLAG: u32 = 1 << 31;
+/// The stored roles of a call with prior effects and without. Format version 3 did not track effects, and stored the first.
+const STORED_CALL_ROLES: [(ResolverRole, ResolverRole); 4] = [
+    (ResolverRole::Call, ResolverRole::CallWithoutEffects),
+    (ResolverRole::ForwardedCall, ResolverRole::ForwardedCallWithoutEffects),
+    (ResolverRole::DurableCall, ResolverRole::DurableCallWithoutEffects),
+    (ResolverRole::DurableForwardedCall, ResolverRole::DurableForwardedCallWithoutEffects),
+];
 
 impl From<Resolver> for StoredResolver {
     fn from(resolver: Resolver) -> Self {
         let Resolver { promise, creator, role, wait_count, is_private, has_prior_effects } =
             resolver;
-        let flags = (PRIVATE_FLAG * u32::from(is_private))
-            | (PRIOR_EFFECTS_FLAG * u32::from(has_prior_effects));
+        let roles = STORED_CALL_ROLES.iter().find(|roles| roles.0 == role && !has_prior_effects);
+        let role = roles.map_or(role, |roles| roles.1);
+        let flags = PRIVATE_FLAG * u32::from(is_private);
         let wait_count_and_flags = wait_count.min(MAX_STORED_WAIT_COUNT) | flags;
         Self { promise, creator, role, wait_count_and_flags }
     }
@@ -128,7 +135,9 @@ impl From<StoredResolver> for Resolver {
         let StoredResolver { promise, creator, role, wait_count_and_flags } = stored;
         let wait_count = wait_count_and_flags & MAX_STORED_WAIT_COUNT;
         let is_private = wait_count_and_flags & PRIVATE_FLAG != 0;
-        let has_prior_effects = wait_count_and_flags & PRIOR_EFFECTS_FLAG != 0;
+        let has_prior_effects = STORED_CALL_ROLES.iter().any(|roles| roles.0 == role);
+        let role =
+            STORED_CALL_ROLES.iter().find(|roles| roles.1 == role).map_or(role, |roles| roles.0);
         Self { promise, creator, role, wait_count, is_private, has_prior_effects }
     }
 }
@@ -154,6 +163,11 @@ pub enum ResolverRole {
     DurableCall,
     DurableForwardedCall,
     DurableExplicit,
+    /// These occur only in a [`StoredResolver`]; see [`STORED_CALL_ROLES`].
+    CallWithoutEffects,
+    ForwardedCallWithoutEffects,
+    DurableCallWithoutEffects,
+    DurableForwardedCallWithoutEffects,
 }
 
 impl Resolver {

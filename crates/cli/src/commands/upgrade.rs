@@ -24,6 +24,7 @@ use crate::{
     output::Text,
 };
 
+const UPGRADE_KEY_PREFIX: &str = "upgrade-";
 const ROLLBACK_KEY_PREFIX: &str = "rollback-";
 
 #[derive(clap::Args)]
@@ -164,13 +165,13 @@ async fn perform_switch(
     };
     let fingerprint = input::compute_fingerprint(&(choice, &arguments));
     let key = match choice {
-        ModuleChoice::Uploaded(_) => fingerprint,
+        ModuleChoice::Uploaded(_) => format!("{UPGRADE_KEY_PREFIX}{fingerprint}"),
         ModuleChoice::History(_) => format!("{ROLLBACK_KEY_PREFIX}{fingerprint}"),
     };
     // After any rollback, the previous module is the one that was undone.
     let is_end_state = |stored_key: &str| match choice {
         ModuleChoice::History(None) => stored_key.starts_with(ROLLBACK_KEY_PREFIX),
-        _ => stored_key == key && !is_restart,
+        _ => stored_key.ends_with(&fingerprint) && !is_restart,
     };
     let session = operator.get_pool().get_session(component.shard).await?;
     let arguments =
@@ -232,6 +233,18 @@ fn find_earlier_module(
             "incarnation={} ran the current module too; pass --to with one that `vatwork inspect` lists",
             previous.incarnation
         ),
+        // The record cannot tell a program's or a rollout's rollback from an upgrade.
+        (None, [.., earlier, previous, current])
+            if earlier.module == current.module
+                && !current.key.as_ref().is_some_and(|key| key.starts_with(UPGRADE_KEY_PREFIX)) =>
+        {
+            bail!(
+                "incarnation={} has already returned to module={:.12}; to undo that, pass --to {}",
+                current.incarnation,
+                current.module,
+                previous.incarnation
+            )
+        }
         (None, _) => Ok(None),
     }
 }

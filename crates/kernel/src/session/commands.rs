@@ -239,6 +239,9 @@ impl Kernel {
         }
         match self.check_command_quota(session) {
             Ok(()) => Ok(action),
+            Err(_) if chained.is_some_and(|message| !self.has_room_for_gap(message)) => {
+                Err(STORAGE_REFUSAL)
+            }
             Err(message) => {
                 self.consume_command_id(session, id);
                 chained.into_iter().for_each(|message| self.record_gap(message));

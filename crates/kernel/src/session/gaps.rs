@@ -16,8 +16,11 @@ use super::create_invalid_error;
 use crate::{
     Kernel,
     identity::HolderId,
-    storage::schema::{GapKey, ResultKey},
+    storage::schema::{GapKey, ResultKey, UnheldGapCountKey},
 };
+
+/// Up to this many, a session above its quota still gets a final refusal of a message to a name that it does not hold.
+const RESERVED_UNHELD_GAP_COUNT: u64 = 1024;
 
 /// The first refused message of a chain. A later chain's replaces it, and is admitted behind all of this one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -80,11 +83,29 @@ impl Kernel {
         Ok(())
     }
 
-    /// `message` has been refused for good. A name that the session lacks gets no row, which bounds their number.
+    /// Whether the gap of `message` may be stored although its client is above the quota.
+    pub(super) fn has_room_for_gap(&mut self, message: ChainedMessage) -> bool {
+        !self.needs_unheld_gap(message)
+            || self.get_unheld_gap_count(message.session) < RESERVED_UNHELD_GAP_COUNT
+    }
+
+    /// `message` has been refused for good.
     pub(super) fn record_gap(&mut self, message: ChainedMessage) {
-        let ChainedMessage { session, target, chain_start, sequence } = message;
-        if self.get_held_identity(session, target).is_ok() {
-            *self.store.get_slot(message.get_key()) = Some(Gap { chain_start, sequence });
+        let ChainedMessage { session, chain_start, sequence, .. } = message;
+        if self.needs_unheld_gap(message) {
+            *self.store.get_slot(UnheldGapCountKey(session)).get_or_insert(0) += 1;
+            self.update_account(session);
         }
+        *self.store.get_slot(message.get_key()) = Some(Gap { chain_start, sequence });
+    }
+
+    pub(super) fn get_unheld_gap_count(&mut self, session: HolderId) -> u64 {
+        self.store.get(UnheldGapCountKey(session)).copied().unwrap_or(0)
+    }
+
+    /// A client can invent any number of such targets, so their rows count toward its quota.
+    fn needs_unheld_gap(&mut self, message: ChainedMessage) -> bool {
+        self.store.get(message.get_key()).is_none()
+            && self.get_held_identity(message.session, message.target).is_err()
     }
 }

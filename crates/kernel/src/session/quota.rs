@@ -15,7 +15,7 @@ use crate::{
     delivery::routing::create_failure,
     identity::{HolderId, Identity, PromiseId, Sender},
     promises::get_outcome_bytes,
-    quota::{IMPORT_BYTES, RESULT_BYTES, get_excess_result_bytes},
+    quota::{IMPORT_BYTES, RESULT_BYTES, ROW_BYTES, get_excess_result_bytes},
     storage::{
         rows::{ClientAccount, CommandResult, Event, Garbage, Lane, SessionDetails},
         schema::{ClientAccountKey, SessionDetailsKey, SessionKey, UsageKey},
@@ -163,6 +163,7 @@ impl Kernel {
             return SessionUsage { total: queued_bytes, ..SessionUsage::default() };
         };
         let row_bytes = SESSION_BYTES + 3 * row.key.len() as u64 + RESULT_BYTES * row.result_count;
+        let row_bytes = row_bytes + ROW_BYTES * self.get_unheld_gap_count(session);
         let result_bytes =
             self.store.get(SessionDetailsKey(session)).map_or(0, |details| details.result_bytes);
         let total = row_bytes + result_bytes + IMPORT_BYTES * import_count + queued_bytes;

@@ -17,7 +17,9 @@ use crate::{
     identity::{HolderId, Identity},
     storage::{
         Key, KeyRange,
-        schema::{GapKey, ResultKey, SequenceBitsKey, SessionDetailsKey, SessionKey},
+        schema::{
+            GapKey, ResultKey, SequenceBitsKey, SessionDetailsKey, SessionKey, UnheldGapCountKey,
+        },
     },
 };
 
@@ -111,6 +113,7 @@ impl Kernel {
     /// Gives up on the commands that were overtaken, and forgets the chains. Their process can no longer send them.
     pub(super) fn close_sequence_gaps(&mut self, session: HolderId) {
         self.delete_session_rows::<GapKey>(session);
+        self.store.remove(UnheldGapCountKey(session));
         let end = self.get_sequence_end(session);
         if self.get_session(session).next_sequence != end {
             self.get_session_mut(session).next_sequence = end;

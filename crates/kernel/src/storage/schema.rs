@@ -296,6 +296,8 @@ define_tables! {
     66 Lazy sequence_bits: SequenceBitsKey(session: HolderId, index: u64) => u64;
     /// The latest chain of messages to an order group that a refusal has ended.
     244 Lazy gaps: GapKey(session: HolderId, order_group: u32) => crate::session::gaps::Gap;
+    /// How many of a session's `gaps` began with a message to a name that it does not hold.
+    245 Lazy unheld_gap_counts: UnheldGapCountKey(session: HolderId) => u64;
     /// Present until a session that was closed with idempotency keys holds nothing else.
     120 Lazy closing_sessions: ClosingSessionKey(session: HolderId)
         => crate::session::closing::ClosingSession;

@@ -463,3 +463,24 @@ fn quota_refuses_the_rest_of_a_chain_even_after_results_are_discarded() {
     process.options.chain_start = process.next_sequence;
     assert!(is_fulfilled(&process.run_command(&mut client, None, call)));
 }
+
+#[test]
+fn gaps_of_unknown_targets_are_bounded_above_the_quota() {
+    let (mut client, (mut process, call), _) = settle_numbered_calls(vec![DiskSpace::default()]);
+    let held_name = call.get_target().unwrap();
+    let initial_bytes = sum_bytes(&mut client);
+    let mut call_unknown_target = |client: &mut Client, order_group: u64| {
+        let counter = order_group << vatwork_types::session::ORDER_GROUP_SHIFT | 1;
+        process.options.chain_start = process.next_sequence;
+        let call = create_large_call(Slot(LocalName { counter, ..held_name }), false);
+        process.run_command(client, None, call)
+    };
+    for order_group in 1..=1024 {
+        assert_invalid(call_unknown_target(&mut client, order_group), "client_quota_bytes");
+    }
+    assert_eq!(sum_bytes(&mut client), initial_bytes + 1024 * 64);
+    assert_invalid(call_unknown_target(&mut client, 1), "client_quota_bytes");
+    let response = call_unknown_target(&mut client, 1025);
+    assert!(matches!(response, Response::Refused(RequestError::Overloaded { .. })), "{response:?}");
+    assert_eq!(client.audit_state().table_row_counts["gaps"], 1024);
+}
