@@ -9,7 +9,7 @@ A join of a contract's result with the escrow's own timer of 2 s took 10 s once 
 
 **Fix.** A join [no longer holds unrelated proofs](serialized-held-proofs.md).
 
-**What remains.** With `--own-timer` the three orders form a cycle: the timer follows the earlier message, whose proof follows the join, which needs the timer. In 0.3 a timeout broke it. [Now](../design/proof-flushes.md) the timer has to be an unordered one.
+**What remains.** With `--own-timer` the three orders form a cycle: the timer follows the earlier message, whose proof follows the join, which needs the timer. In 0.3 a timeout broke it. [Now](proof-stops-timer-of-join.md) the message is refused after that timeout.
 Letting a due timer end the wait was rejected, not built: any periodic timer would then release a proof early. Letting it pass the proof would let a timeout beat that sender's later payment.
 
 **Test.** `known/incomplete_join_stops_timers`, also with `--own-timer`.

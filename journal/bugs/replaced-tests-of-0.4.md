@@ -5,8 +5,8 @@ Models that had not written the replacements compared them with the originals, m
 
 | Test | What it no longer checks | State |
 |---|---|---|
-| `known/incomplete_join_stops_timers --own-timer` | Its timer became unordered, which hid a hang that 0.3 did not have. | `known/proof_stops_timer_of_join` has the old workload, as an expected failure. |
-| The kernel's `random_faults`, and the simulator's wait for idleness | They exempt or terminate a component that waits for a join, so neither can detect that hang. | Open. |
+| `known/incomplete_join_stops_timers --own-timer` | Its timer became unordered, which hid a hang that 0.3 did not have. | `known/proof_stops_timer_of_join` has the old workload, and [passes](proof-stops-timer-of-join.md). |
+| The kernel's `random_faults`, and the simulator's wait for idleness | They exempt or terminate a component that waits for a join, so neither can detect that hang. | Restored: only proofs may wait. |
 | `known/proof_overtakes_follower_after_poll --unrelated`, and the kernel's test of another subscriber | A proof may precede the result of a follower that began after the flush. | Inherent; `Decision` is the safe pattern. |
 | `known/quota_drops_outcomes` | It accepted any rejection, and a run in which nothing committed. | Restored. |
 | `known/calls_hang_far_above_quota` | Its callee had moved to another shard after a failure. | Both workloads run. |

@@ -1,15 +1,9 @@
-# test: fail
-# test: fail --silent-bank
-# known issue: Hangs and crashes
-# trigger: A message brings a contract's proof to a component whose incomplete join has a result of that contract. The join's
-#   other member is never settled, or is settled by the component's own `set_timer`.
-# effect: The message waits for the join, and every ordered timer of the component waits for the message. So none of its deadlines
-#   runs, not even that of the join's trade, although no shard is unavailable. Release 0.3 ran them after 10 s.
-# avoid: Get proofs from `monitor()` instead of messages. Or join only promises that a `set_unordered_timer` settles at the latest.
+# test: pass
+# test: pass --silent-bank
 """An escrow's deadline must run, although a hub reports the proof of a contract whose result is in an incomplete join.
 
 The join's other member is resolved by an earlier timer, or with `--silent-bank` is a call that is never answered.
-The control does not report the proof. The script also runs with the binary of release 0.3, where it passes.
+The control does not report the proof. The message with the proof must either follow the join or be a dead letter.
 """
 
 import sys
@@ -27,8 +21,11 @@ def reproduce() -> tuple[bool, str]:
     if not IS_CONTROL:
         hub.call("report_exit", contract=contract, escrow=escrow)
     has_run = wait_until(lambda: "timeout" in escrow.call("get_events"), 30)
-    events, wait = escrow.call("get_events"), cluster.query_json("inspect", "escrow").get("wait")
-    return not has_run, f"{events=} {wait=}"
+    events, details = escrow.call("get_events"), cluster.query_json("inspect", "escrow")
+    is_proof_early = "proof" in events and "join" not in events[: events.index("proof")]
+    letters = cluster.query_json("dead-letters", "escrow")
+    is_proof_lost = not IS_CONTROL and "proof" not in events and not letters
+    return not has_run or is_proof_early or is_proof_lost, f"{events=} {letters=} wait={details.get('wait')}"
 
 
 run_reproduction(reproduce)

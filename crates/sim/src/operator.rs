@@ -123,7 +123,7 @@ impl Simulation {
         );
     }
 
-    /// Terminates each component in which a proof waits for a join. A random join can stay incomplete for ever.
+    /// Terminates each component in which only proofs wait, for a join. A random join can stay incomplete for ever.
     pub fn terminate_blocked_components(&mut self) {
         let summaries = self.list_components().into_iter();
         let mut calls = Vec::new();
@@ -152,6 +152,9 @@ impl Simulation {
                     model.has_pending_join(actor),
                     "component={component} has no join, but {details:?}"
                 );
+                if model.has_outstanding_timer_or_message(actor) {
+                    continue;
+                }
                 model.get_component_mut(actor).is_termination_requested = true;
             }
             calls.push((component, to_value(TerminateArguments { reason: "blocked".into() })));

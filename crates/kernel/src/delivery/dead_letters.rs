@@ -164,7 +164,10 @@ impl Kernel {
         match self.take_dead_letter(component, sequence)? {
             Event::Message(mut message) if is_recipient => {
                 (message.sender, message.preceding_notification_end) = (requester, 0);
-                self.push_event(component, Lane::Notifications, Event::Message(message));
+                // A proof may have to wait for a join, which completes in `Lane::Notifications`.
+                let has_proof = message.iter_proofs().next().is_some();
+                let lane = if has_proof { Lane::Messages(requester) } else { Lane::Notifications };
+                self.push_event(component, lane, Event::Message(message));
             }
             Event::Message(mut message) => {
                 message.sender = parent.unwrap_or(requester);

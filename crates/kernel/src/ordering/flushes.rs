@@ -59,10 +59,16 @@ pub struct FlushId {
     number: u64,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct FlushEnd {
+    /// The results that joins had by then have lower numbers.
+    pub number_end: u64,
+    pub time: MonotonicTime,
+}
+
 #[derive(Default)]
 struct TicketState {
-    /// Present once the flush has ended. The results that joins had by then have lower numbers.
-    number_end: Cell<Option<u64>>,
+    end: Cell<Option<FlushEnd>>,
     held_lanes: RefCell<BTreeSet<Lane>>,
 }
 
@@ -72,11 +78,11 @@ pub struct FlushTicket(Rc<TicketState>);
 
 impl FlushTicket {
     pub fn has_ended(&self) -> bool {
-        self.get_number_end().is_some()
+        self.get_end().is_some()
     }
 
-    pub(super) fn get_number_end(&self) -> Option<u64> {
-        self.0.number_end.get()
+    pub(super) fn get_end(&self) -> Option<FlushEnd> {
+        self.0.end.get()
     }
 
     /// Records that `lane` is held until the flush has ended.
@@ -128,7 +134,7 @@ pub struct Flushes {
     flush_count: u64,
 }
 
-fn get_flush_task(component: HolderId) -> Task {
+pub(super) fn get_flush_task(component: HolderId) -> Task {
     Task::new(TaskKind::Flushes, component, WorkClass::Foreground)
 }
 
@@ -142,11 +148,17 @@ impl Kernel {
     pub(super) fn request_flush(&mut self, component: HolderId, kind: FlushKind) -> FlushTicket {
         if self.is_flush_empty(component, kind) {
             let ticket = FlushTicket::default();
-            ticket.0.number_end.set(Some(self.ordering.watches.get_number_end()));
+            self.end_ticket(&ticket);
             return ticket;
         }
         self.wake_task(get_flush_task(component));
         self.ordering.flushes.requested.entry((component, kind)).or_default().clone()
+    }
+
+    /// Does nothing if `ticket` has ended.
+    fn end_ticket(&self, ticket: &FlushTicket) {
+        let (number_end, time) = (self.ordering.watches.get_number_end(), self.now.monotonic);
+        ticket.0.end.update(|end| end.or(Some(FlushEnd { number_end, time })));
     }
 
     fn is_flush_empty(&mut self, component: HolderId, kind: FlushKind) -> bool {
@@ -177,12 +189,12 @@ impl Kernel {
 
     /// Ends every wait of a component that has terminated, or that has got its proof since.
     pub(crate) fn discard_flushes(&mut self, component: HolderId) {
-        let Flushes { running, requested, exit_tickets, .. } = &mut self.ordering.flushes;
         for key in FLUSH_KINDS.map(|kind| (component, kind)) {
+            let Flushes { running, requested, .. } = &mut self.ordering.flushes;
             let tickets = [running.remove(&key).map(|flush| flush.ticket), requested.remove(&key)];
-            tickets.into_iter().flatten().for_each(|ticket| ticket.0.number_end.set(Some(0)));
+            tickets.iter().flatten().for_each(|ticket| self.end_ticket(ticket));
         }
-        exit_tickets.remove(&component);
+        self.ordering.flushes.exit_tickets.remove(&component);
         self.ordering.watches.remove_index(component);
         for lane in Vec::from_iter(self.scheduler.iter_lanes(component)) {
             self.scheduler.release_lane(component, lane);
@@ -209,9 +221,10 @@ impl Kernel {
                 return TaskState::Ready;
             }
         }
+        let join_deadline = self.expire_join_waits(component);
         let flushes = FLUSH_KINDS.map(|kind| self.ordering.flushes.running.get(&(component, kind)));
         let probe_times = flushes.into_iter().filter_map(|flush| flush?.probe_times.first());
-        let first_time = probe_times.map(|(time, _)| *time).min();
+        let first_time = probe_times.map(|(time, _)| *time).chain(join_deadline).min();
         if first_time.is_none() {
             self.scheduler.cancel_timer(get_flush_task(component));
         }
@@ -334,8 +347,7 @@ impl Kernel {
     /// Releases a page of the lanes that wait for a flush that awaits nothing more, and removes it after the last.
     fn end_flush(&mut self, component: HolderId, kind: FlushKind) {
         let ticket = self.ordering.flushes.running[&(component, kind)].ticket.clone();
-        let number_end = ticket.get_number_end().unwrap_or(self.ordering.watches.get_number_end());
-        ticket.0.number_end.set(Some(number_end));
+        self.end_ticket(&ticket);
         let mut lanes = ticket.0.held_lanes.borrow_mut();
         for lane in std::iter::from_fn(|| lanes.pop_first()).take(PAGE_LENGTH) {
             self.store.add_cost(200);

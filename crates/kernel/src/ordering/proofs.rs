@@ -10,6 +10,10 @@
 //!
 //! It stays in its lane meanwhile, so whatever must follow it waits too. [`Lane::Notifications`] waits only for
 //! messages, because the awaited results join it. A notification that has to wait for more joins a held lane.
+//!
+//! A join can stay incomplete for ever, and step 3 must not stop a component. A notification that waits there holds
+//! only other proofs. A message holds its sender's later messages and the ordered timers, none of which may pass it.
+//! So it is refused if it still holds one after [`JOIN_TIMEOUT`].
 
 use std::{
     cmp::Reverse,
@@ -27,6 +31,7 @@ use super::{
 };
 use crate::{
     Kernel,
+    delivery::routing::create_failure,
     identity::{HolderId, Identity, Sender, iter_outcome_slots},
     promises::{origins::Origin, watchers::Successor},
     storage::{
@@ -41,6 +46,8 @@ const MAX_SHARING_EVENT_COUNT: usize = 256;
 /// An upgrade whose arguments contain a proof waits this long for what precedes it, and is then refused.
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(3);
 const ADMIN_REVIEW_DELAY: Duration = Duration::from_millis(5);
+/// Counted from the end of the message's flush, so that no outage contributes.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The lane and the index of an event.
 type EventPosition = (Lane, u64);
@@ -62,7 +69,14 @@ pub struct ProofOrder {
 /// What no delivery of the waiting component can end.
 pub enum Wait {
     Flush(FlushTicket),
-    Join(LocalName),
+    Join(JoinWait),
+}
+
+pub struct JoinWait {
+    name: LocalName,
+    deadline: MonotonicTime,
+    /// The lane of the message that is refused at `deadline`, because it holds another event.
+    blocking_lane: Option<Lane>,
 }
 
 /// Why one lane waits for another. If lanes wait for each other in a cycle, the one with the least dependency runs.
@@ -145,11 +159,15 @@ impl Kernel {
     pub(crate) fn add_to_proof_order(
         &mut self,
         component: HolderId,
-        position @ (lane, _): EventPosition,
+        position @ (lane, index): EventPosition,
         event: &Event,
     ) {
         if lane == Lane::Notifications {
             return;
+        }
+        // A waiting message that was alone in its lane now holds this one.
+        if index > 0 && self.store.get_lane_length(component, lane) == 2 {
+            self.scheduler.release_lane(component, lane);
         }
         let proofs = Proofs::from_event(event);
         if !proofs.components.is_empty() {
@@ -219,8 +237,9 @@ impl Kernel {
         proofs: &[ComponentId],
         flush: FlushTicket,
     ) -> Option<Wait> {
-        let Some(number_end) = flush.get_number_end() else { return Some(Wait::Flush(flush)) };
-        self.ordering.watches.find_join(component, proofs, number_end).map(Wait::Join)
+        let Some(end) = flush.get_end() else { return Some(Wait::Flush(flush)) };
+        let name = self.ordering.watches.find_join(component, proofs, end.number_end)?;
+        Some(Wait::Join(JoinWait { name, deadline: end.time + JOIN_TIMEOUT, blocking_lane: None }))
     }
 
     /// Begins step 4 for the event at `position`.
@@ -292,16 +311,24 @@ impl Kernel {
         lane: Lane,
     ) -> Result<Lane, Wait> {
         if lane != Lane::Timers || self.has_trapped(component, lane) {
-            return self.follow_prerequisites(component, lane);
+            return self.follow_prerequisites(component, lane).map_err(|wait| match wait {
+                Wait::Join(wait)
+                    if matches!(lane, Lane::Messages(_))
+                        && self.store.get_lane_length(component, lane) > 1 =>
+                {
+                    Wait::Join(JoinWait { blocking_lane: Some(lane), ..wait })
+                }
+                wait => wait,
+            });
         }
         let Some(first_lane) = self.iter_lanes_before_timer(component, lane).next() else {
             return Ok(lane);
         };
-        // A notification that waits for a join holds only other proofs.
         let follow_lane = |kernel: &mut Self, earlier_lane: Lane| match kernel
             .follow_prerequisites(component, earlier_lane)
         {
-            Err(Wait::Join(_)) if earlier_lane.is_held() => None,
+            Err(Wait::Join(wait)) => matches!(earlier_lane, Lane::Messages(_))
+                .then_some(Err(Wait::Join(JoinWait { blocking_lane: Some(earlier_lane), ..wait }))),
             result => Some(result),
         };
         follow_lane(self, first_lane).unwrap_or_else(|| {
@@ -313,13 +340,33 @@ impl Kernel {
         })
     }
 
-    /// Holds `lane` until `wait` has ended.
+    /// Holds `lane` until `wait` has ended, or refuses the message that has held it for too long.
     pub(crate) fn hold_waiting_lane(&mut self, component: HolderId, lane: Lane, wait: Wait) {
         match wait {
             Wait::Flush(flush) => flush.add_held_lane(lane),
-            Wait::Join(name) => self.ordering.watches.add_join_waiter(component, name, lane),
+            Wait::Join(JoinWait { name, deadline, blocking_lane }) => {
+                match blocking_lane {
+                    Some(lane) if deadline <= self.now.monotonic => {
+                        return self.refuse_blocking_message(component, lane, name);
+                    }
+                    Some(_) => self.limit_join_wait(component, name, deadline),
+                    None => {}
+                }
+                self.ordering.watches.add_join_waiter(component, name, lane);
+            }
         }
         self.scheduler.hold_lane(component, lane);
+    }
+
+    fn refuse_blocking_message(&mut self, component: HolderId, lane: Lane, join: LocalName) {
+        let rejection = create_failure(&format!(
+            "the message was not delivered: a proof in its arguments has waited timeout_s={} for \
+             an incomplete join of the receiver, and held later events; send it again once the \
+             join is complete, or let the receiver monitor the terminated component",
+            JOIN_TIMEOUT.as_secs()
+        ));
+        self.reject_event(component, lane, rejection);
+        self.release_join_waiters(component, join);
     }
 
     fn follow_prerequisites(&mut self, component: HolderId, mut lane: Lane) -> Result<Lane, Wait> {

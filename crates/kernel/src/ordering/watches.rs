@@ -10,8 +10,9 @@ use std::{
 
 use rustc_hash::FxHashMap;
 use vatwork_abi::LocalName;
-use vatwork_types::ComponentId;
+use vatwork_types::{ComponentId, MonotonicTime};
 
+use super::flushes::get_flush_task;
 use crate::{
     Kernel,
     identity::{HolderId, PromiseId},
@@ -44,6 +45,8 @@ pub struct WatchIndex {
     watches: BTreeMap<WatchKey, u64>,
     joins: BTreeMap<LocalName, IncompleteJoin>,
     joins_by_contributor: BTreeMap<(Contributor, u64), LocalName>,
+    /// When to release the lanes that are held for each join.
+    join_deadlines: BTreeSet<(MonotonicTime, LocalName)>,
 }
 
 #[derive(Default)]
@@ -124,9 +127,9 @@ impl Kernel {
     /// Reads a page of the component's watchers. Returns false if its index was complete already.
     pub(super) fn extend_watch_index(&mut self, component: HolderId) -> bool {
         let index = self.ordering.watches.indexes.entry(component).or_insert_with(|| {
-            let (watches, joins, joins_by_contributor) = Default::default();
+            let (watches, joins, joins_by_contributor, join_deadlines) = Default::default();
             let unread = KeyRange::from_prefix::<WatcherKey>(component);
-            WatchIndex { unread, watches, joins, joins_by_contributor }
+            WatchIndex { unread, watches, joins, joins_by_contributor, join_deadlines }
         });
         if index.is_complete() {
             return false;
@@ -144,6 +147,39 @@ impl Kernel {
             }
         }
         true
+    }
+
+    /// Makes the lanes that are held for the join `name` check their conditions again at `deadline`.
+    pub(super) fn limit_join_wait(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        deadline: MonotonicTime,
+    ) {
+        let index = self.ordering.watches.indexes.get_mut(&component);
+        index.expect("awaited join is indexed").join_deadlines.insert((deadline, name));
+        self.wake_task_at(get_flush_task(component), deadline);
+    }
+
+    /// Returns the next deadline of [`Self::limit_join_wait`].
+    pub(super) fn expire_join_waits(&mut self, component: HolderId) -> Option<MonotonicTime> {
+        loop {
+            let deadlines = &mut self.ordering.watches.indexes.get_mut(&component)?.join_deadlines;
+            let &(deadline, name) = deadlines.first()?;
+            if self.now.monotonic < deadline {
+                return Some(deadline);
+            }
+            deadlines.pop_first();
+            self.release_join_waiters(component, name);
+        }
+    }
+
+    pub(super) fn release_join_waiters(&mut self, component: HolderId, name: LocalName) {
+        let index = self.ordering.watches.indexes.get_mut(&component);
+        let join = index.and_then(|index| index.joins.get_mut(&name));
+        for lane in join.into_iter().flat_map(|join| std::mem::take(&mut join.held_lanes)) {
+            self.scheduler.release_lane(component, lane);
+        }
     }
 
     /// A new watcher of `component` has `subscriptions`.

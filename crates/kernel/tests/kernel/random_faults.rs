@@ -148,18 +148,19 @@ impl Simulation {
         live_indexes
             .iter()
             .for_each(|index| self.client.call_method(self.components[*index].admin, RESUME, ()));
-        self.client.run_until_idle_for(Duration::from_secs(10));
+        self.client.run_until_idle_for(Duration::from_secs(11));
         self.client.audit_state();
-        // A random join can stay incomplete for ever, and then holds a proof and what follows it.
-        let (mut held_counts, mut shard_held_counts) = (BTreeMap::new(), BTreeMap::new());
+        // A random join can stay incomplete for ever, and then holds proofs, but no timer and no other message.
+        let mut shard_held_counts = BTreeMap::new();
         for index in &live_indexes {
             let details = self.client.inspect_owner(self.components[*index].root);
             if let Some(wait) = details.wait {
                 assert!(wait.starts_with("the incomplete join"), "wait={wait}");
-                held_counts.insert(*index, details.summary.queued_event_count);
                 *shard_held_counts.entry(details.summary.component.shard.0).or_default() +=
                     details.summary.queued_event_count;
             }
+            // The watcher of a handler that has failed stays with its dead letter.
+            assert!(details.tables.timer_count <= details.summary.dead_letter_count);
         }
         for shard in 1..=SHARD_COUNT {
             let statistics = self.client.get_statistics(shard);
@@ -178,9 +179,7 @@ impl Simulation {
         let reports: BTreeMap<usize, Root> = live_indexes.into_iter().map(get_report).collect();
         for (sender, sender_report) in &reports {
             for (receiver, receiver_report) in &reports {
-                let missing_count =
-                    sender_report.sent[*receiver].strict_sub(receiver_report.received[*sender]);
-                assert!(missing_count <= held_counts.get(receiver).copied().unwrap_or(0));
+                assert_eq!(sender_report.sent[*receiver], receiver_report.received[*sender]);
             }
         }
     }

@@ -4,7 +4,8 @@ use rustc_hash::FxHashSet;
 use vatwork_checker::{Actor, Event};
 
 use super::{
-    Identity, Model, PromiseId,
+    Identity, Model, PromiseId, Watcher,
+    messages::Message,
     promises::{Destination, PromiseState},
 };
 use crate::{coverage::Coverage, program::Step};
@@ -12,19 +13,38 @@ use crate::{coverage::Coverage, program::Step};
 impl Model {
     /// Describes a delivery that is due and has not committed.
     pub fn find_outstanding_delivery(&self) -> Option<String> {
-        let message = self.messages.iter().find(|message| {
-            message.delivery_incarnation.is_none()
-                && !message.is_unconfirmed
-                && self.list_possible_rejections(message).is_empty()
-        });
-        let watcher = self.watchers.values().find(|watcher| {
-            !self.components[&watcher.component].is_termination_requested
-                && !self.may_trap(Step::from_value(&watcher.context))
-                && watcher.promises.iter().all(|promise| self.must_settle(*promise))
-        });
+        let watcher = self.iter_outstanding_watchers().next();
+        let message = self.iter_outstanding_messages().next();
         message
             .map(|message| format!("{message:?}"))
             .or(watcher.map(|watcher| format!("{watcher:?}")))
+    }
+
+    fn iter_outstanding_messages(&self) -> impl Iterator<Item = &Message> {
+        self.messages.iter().filter(|message| {
+            message.delivery_incarnation.is_none()
+                && !message.is_unconfirmed
+                && self.list_possible_rejections(message).is_empty()
+        })
+    }
+
+    fn iter_outstanding_watchers(&self) -> impl Iterator<Item = &Watcher> {
+        self.watchers.values().filter(|watcher| {
+            !self.components[&watcher.component].is_termination_requested
+                && !self.may_trap(Step::from_value(&watcher.context))
+                && watcher.promises.iter().all(|promise| self.must_settle(*promise))
+        })
+    }
+
+    /// Whether `component` has yet to get a timer, or a message without a proof. No join may hold those.
+    pub fn has_outstanding_timer_or_message(&self, component: Actor) -> bool {
+        let is_receiver = |message: &Message| {
+            matches!(self.find_destination(message.target),
+                Destination::Object(object) if object.get_component() == Some(component))
+        };
+        self.iter_outstanding_messages().any(is_receiver)
+            || (self.iter_outstanding_watchers())
+                .any(|watcher| watcher.component == component && watcher.promises.is_empty())
     }
 
     /// Whether `component` has a watcher of several promises whose handler has not run.

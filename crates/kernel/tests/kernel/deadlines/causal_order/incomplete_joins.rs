@@ -3,6 +3,7 @@
 use super::*;
 
 const OTHER_PROOF: Label = 3;
+const MESSAGE: Label = 4;
 
 /// The escrow joins the promises of a contract and a bank, which are returned.
 fn create_join(contract_shard: u32) -> (Scenario, [Spawned; 2]) {
@@ -111,7 +112,6 @@ fn relayed_result_in_a_join_holds_its_callees_proof_and_no_other() {
 /// The notifier reports the contract's proof in a result or in a message, and then sends another message.
 #[test]
 fn notification_behind_a_join_holds_no_message_or_timer_but_a_message_does() {
-    const MESSAGE: Label = 4;
     for [is_message, has_failover] in (0..4).map(|flags| [1, 2].map(|flag| flags & flag != 0)) {
         let (mut scenario, [contract, bank]) = create_join(3);
         let (escrow, notifier) = (scenario.escrow.root, scenario.spawn_peer(3).root);
@@ -129,7 +129,7 @@ fn notification_behind_a_join_holds_no_message_or_timer_but_a_message_does() {
         if has_failover {
             scenario.client.restart_leader(2);
         }
-        scenario.client.run_for(Duration::from_secs(30));
+        scenario.client.run_for(Duration::from_secs(if is_message { 8 } else { 30 }));
         scenario.call(bank.root, "resolve", ());
         let expected_labels = match is_message {
             true => [RESULT, PROOF, MESSAGE, TIMER],
@@ -141,4 +141,91 @@ fn notification_behind_a_join_holds_no_message_or_timer_but_a_message_does() {
             "is_message={is_message} has_failover={has_failover}"
         );
     }
+}
+
+/// The contract's result is in the escrow's join. Returns the bank, and a component that has sent `message_count`
+/// messages with the contract's proof.
+fn create_waiting_messages(message_count: usize) -> (Scenario, Slot, Slot) {
+    let (mut scenario, [contract, bank]) = create_join(3);
+    let notifier = scenario.spawn_peer(3).root;
+    scenario.resolve_and_terminate(contract);
+    let proof = scenario.wait_for_proof(contract);
+    for _ in 0..message_count {
+        scenario.call(notifier, "send_proof", (scenario.escrow.root, PROOF, proof));
+    }
+    (scenario, bank.root, notifier)
+}
+
+#[test]
+fn message_that_waits_for_a_join_is_refused_instead_of_stopping_timers_and_later_messages() {
+    for [has_timer, has_message, has_failover] in
+        (1..8).filter(|flags| flags & 3 != 0).map(|flags| [1, 2, 4].map(|flag| flags & flag != 0))
+    {
+        let (mut scenario, bank, notifier) = create_waiting_messages(1);
+        let (escrow, mut expected_labels) = (scenario.escrow, Vec::new());
+        scenario.client.run_for(Duration::from_secs(1));
+        if has_message {
+            scenario.call(notifier, "send", (escrow.root, MESSAGE..MESSAGE + 1));
+            expected_labels.push(MESSAGE);
+        }
+        if has_timer {
+            scenario.set_timer(Duration::from_millis(100));
+            expected_labels.push(TIMER);
+        }
+        if has_failover {
+            scenario.client.restart_leader(2);
+        }
+        scenario.client.run_for(Duration::from_secs(11));
+        assert_eq!(scenario.read_labels(), expected_labels, "has_failover={has_failover}");
+        assert_eq!(scenario.client.inspect_owner(escrow.root).wait, None);
+        let [letter] = &scenario.client.list_dead_letters(escrow.root)[..] else {
+            panic!("expected one dead letter");
+        };
+        assert!(letter.cause.contains("incomplete join"), "{letter:?}");
+
+        // A redelivery follows the join too.
+        let arguments = DeadLetterArguments { sequence: letter.sequence };
+        scenario.call(escrow.admin, REDELIVER_DEAD_LETTER, arguments);
+        scenario.client.run_for(Duration::from_secs(1));
+        scenario.call(bank, "resolve", ());
+        expected_labels.extend([RESULT, PROOF]);
+        assert_eq!(scenario.read_labels(), expected_labels);
+        scenario.client.audit_state();
+    }
+}
+
+#[test]
+fn timeouts_of_many_messages_that_wait_for_a_join_run_together() {
+    let (mut scenario, ..) = create_waiting_messages(50);
+    scenario.set_timer(Duration::from_millis(100));
+    scenario.client.run_for(Duration::from_secs(11));
+    assert_eq!(read_log(&mut scenario.client, scenario.escrow.root), [TIMER.to_string()]);
+    assert_eq!(scenario.client.list_dead_letters(scenario.escrow.root).len(), 50);
+}
+
+#[test]
+fn message_that_holds_no_other_event_waits_for_a_join_without_a_timeout() {
+    let (mut scenario, bank, _) = create_waiting_messages(1);
+    scenario.client.run_for(Duration::from_secs(60));
+    scenario.call(bank, "resolve", ());
+    assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
+}
+
+#[test]
+fn outage_does_not_count_toward_the_timeout_of_a_message_that_waits_for_a_join() {
+    let mut scenario = Scenario::with_shards(4);
+    let [escrow, contract, notifier, bank] = [2, 3, 3, 4].map(|shard| scenario.spawn_peer(shard));
+    scenario.escrow = escrow;
+    let promises = [contract, bank].map(|decider| scenario.create_promise(decider.root));
+    scenario.call(escrow.root, "join", (promises.to_vec(), RESULT));
+    scenario.resolve_and_terminate(contract);
+    let proof = scenario.wait_for_proof(contract);
+    scenario.client.broken_links.insert((4, 2));
+    scenario.call(notifier.root, "send_proof", (escrow.root, PROOF, proof));
+    scenario.call(notifier.root, "send", (escrow.root, MESSAGE..MESSAGE + 1));
+    scenario.client.run_for(Duration::from_secs(30));
+    scenario.client.broken_links.clear();
+    scenario.client.run_for(Duration::from_secs(5));
+    scenario.call(bank.root, "resolve", ());
+    assert_eq!(scenario.read_labels(), [RESULT, PROOF, MESSAGE]);
 }
