@@ -73,6 +73,7 @@ open bugs.
 - [Refusing the excess](design/load-shedding.md)
 - [Local clusters and process fault tests](design/local-clusters.md)
 - [Replacing a lost shard](design/lost-shards.md)
+- [Only marked entry points suspend](design/must-complete.md)
 - [Verifying which node answers](design/node-identity.md)
 - [A node's memory](design/node-memory.md)
 - [Review of the node, the clients and the benchmarks](design/node-review.md)

@@ -6,6 +6,6 @@
 
 **Cause.** The fix for [costly results](costly-result-suspends.md) covers `decode_outcome`, but not `Rejection::get_error`.
 
-**Open.** No fix was attempted.
+**Fix.** [Only marked entry points suspend](../design/must-complete.md).
 
-**Test.** `known/costly_error_suspends_watcher`, an expected failure.
+**Test.** `known/costly_error_suspends_watcher`.

@@ -15,6 +15,6 @@ A join [still traps](decoded-join-skips-suspension.md), because replacing all of
 
 **Cost.** Such a notification runs twice. A module must be rebuilt.
 
-**Open.** A value that decodes within a limit can still leave too little for its handler, and a module of an earlier SDK does not set the flag.
+**Replaced.** A value that decoded within a limit could still leave too little for its handler. Now [only marked entry points suspend](../design/must-complete.md), and the flag and the repetition are gone.
 
-**Tests.** `undecodable_value_reaches_its_handler_as_an_invalid_result` and `known/costly_result_suspends_watcher`, also with `--rejection`. With `--decodable` or `--sdk-0.2` it is an expected failure.
+**Test.** `known/costly_result_suspends_watcher`, also with `--rejection` and `--decodable`.

@@ -15,3 +15,5 @@ later exhausts one of which the arguments took more than they left, it completes
 Keeping the flag set while the state loads would blame the caller for a state that is too large by itself.
 
 **Test.** `state/fitting_arguments_suspend_component`, also with `--fuel`.
+
+**Replaced** by [`#[must_complete]`](../design/must-complete.md).

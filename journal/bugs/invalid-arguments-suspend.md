@@ -19,3 +19,5 @@ would make the module unusable on nodes of release 0.2.
 **Limit.** A module keeps the old behaviour until it is rebuilt, so `--sdk-0.2` is expected to fail.
 
 **Test.** The reproductions `known/invalid_arguments_suspend_component` and `known/costly_arguments_suspend_component`, with their variants.
+
+**Replaced** by [`#[must_complete]`](../design/must-complete.md).

@@ -1,16 +1,12 @@
 # test: pass
 # test: pass --rejection
-# test: fail --decodable
-# known issue: Hangs and crashes
-# trigger: A callee's result decodes just within the limits of a watcher with `on_trap = suspend`, and leaves too little
-#   for its handler; or it exceeds them in a join
-# effect: The watcher is [suspended](journal/bugs/costly-result-suspends.md) for all callers.
-# avoid: Use `on_trap = reject` for a component with untrusted callees.
-"""A counterparty's answer must not suspend a watcher that has `on_trap = suspend`.
+# test: pass --decodable
+"""A counterparty's answer must not suspend a component whose handler for it is not `#[must_complete]`.
 
 The counterparty returns 300 KB that take over 32 MiB when decoded. With `--rejection` it fails with causes of just
 under 2 MiB, which the watcher passes on with `resolver.settle`. The control's answers are a tenth as large.
 With `--decodable` the answer decodes within that limit, and its handler needs 16 MiB whatever the answer is.
+A handler that exceeds the limit leaves a dead letter.
 """
 
 import json
@@ -39,11 +35,17 @@ def reproduce():
         lines = cluster.run_command("inspect", name).stdout.splitlines()
         return next((line for line in lines if "suspended" in line), None)
 
-    suspension = wait_until(lambda: find_suspension("escrow"), 3)
+    def has_finished():
+        if IS_CONTROL or "--rejection" in sys.argv:
+            return cluster.call_method("escrow", "get_events")
+        return "_statement" in cluster.run_command("dead-letters", "escrow").stdout
+
+    wait_until(lambda: find_suspension("escrow") or has_finished(), 60)
+    suspension = find_suspension("escrow")
     assert not find_suspension("peer"), f"the answer itself exceeded a limit: {find_suspension('peer')}"
     if not suspension:
-        assert wait_until(lambda: cluster.call_method("escrow", "get_events"), 60), "the handler did not run"
-        return False, f"the handler ran: {cluster.call_method('escrow', 'get_events')}"
+        assert has_finished(), "the handler did not finish"
+        return False, f"events={cluster.call_method('escrow', 'get_events')}"
     cluster.run_command("resume", "escrow")
     is_suspended_again = bool(wait_until(lambda: find_suspension("escrow"), 3))
     return True, f"{suspension} {is_suspended_again=}"

@@ -1,5 +1,5 @@
 # test: pass
-"""With `on_trap = suspend`, a join that exceeds a limit must hold the queue, so that no later timer passes it.
+"""With `#[must_complete]`, a join that exceeds a limit must hold the queue, so that no later timer passes it.
 
 An escrow joins 300 valid results of 10 KB, which exceed its limits only while it decodes them. The control joins 30.
 """

@@ -1,5 +1,5 @@
 # test: pass
-"""With `on_trap = suspend`, a trapped handler must hold the queue, so that no later timer passes it.
+"""With `#[must_complete]`, a trapped handler must hold the queue, so that no later timer passes it.
 
 The trigger is a join whose outcomes exceed 32 MiB. The control's are 30 MB, which trap in the guest instead.
 """

@@ -3,7 +3,7 @@
 """A failed handler that is queued when its component terminates must become a dead letter, with its context.
 
 It is queued because an operator has redelivered it to the suspended component or, with --held, because of
-`on_trap = suspend`. With --control it is neither, and stays a dead letter.
+`#[must_complete]`. With --control it is neither, and stays a dead letter.
 """
 
 import sys

@@ -1,9 +1,4 @@
-# test: fail
-# known issue: Hangs and crashes
-# trigger: A component with `on_trap = suspend` needs over half of a delivery's memory for its state, and a caller's
-#   valid arguments need the rest
-# effect: It is [suspended](journal/bugs/arguments-suspend-large-state.md) for all callers although the method is empty.
-# avoid: Keep large state in collections, or use `on_trap = reject`.
+# test: pass
 """No size of an argument may suspend a component whose method is empty, and works with a small argument.
 
 The trigger is a state that needs over half of a delivery's memory, and an argument that needs less than half.
@@ -28,7 +23,8 @@ def find_violations():
             except CommandError as error:
                 if "suspended" in (status := cluster.run("list")):
                     return [f"set_count={count} suspends the component: {status}"]
-                assert "exceeded a limit" in str(error), error
+                assert "exceeds the limit" in str(error), error
+        cluster.call("escrow", "commit_leg")
     return []
 
 

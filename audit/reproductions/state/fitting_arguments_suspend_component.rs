@@ -1,4 +1,4 @@
-//! An escrow with `on_trap = suspend` and 2,000 sets as its state, none of whose methods can panic.
+//! An escrow with a step that must complete and 2,000 sets as its state, none of whose methods can panic.
 use std::collections::BTreeSet;
 
 use vatwork_sdk::prelude::*;
@@ -29,6 +29,9 @@ impl Escrow {
     pub fn submit_sets(&self, _sets: Vec<BTreeSet<u64>>) {}
 
     pub fn submit_orders(&self, _orders: Vec<Order>) {}
+
+    #[must_complete]
+    pub fn commit_leg(&mut self) {}
 }
 
-component!(Escrow; on_trap = suspend);
+component!(Escrow);

@@ -14,7 +14,7 @@ pub struct Escrow {
     legs: Map<u64, Status>,
 }
 
-#[object]
+#[object(must_complete)]
 impl Escrow {
     pub fn lock_legs(&mut self, first_id: u64, count: u64) {
         for id in first_id..first_id + count {
@@ -27,4 +27,4 @@ impl Escrow {
     }
 }
 
-component!(Escrow; on_trap = suspend);
+component!(Escrow);

@@ -157,7 +157,7 @@ impl From<PreviousHold> for Hold {
     }
 }
 
-#[object]
+#[object(must_complete)]
 impl Hold {
     pub fn add(&mut self, units: u64, id: u64) -> (u64, Option<String>) {
         (self.account.add_units(units, id), self.account.verify("hold"))
@@ -214,7 +214,7 @@ impl Ledger {
     }
 }
 
-#[object]
+#[object(must_complete)]
 impl Ledger {
     #[on_upgrade]
     fn start(&mut self, id: u64, clears_ballast: bool, must_fail: bool) {
@@ -388,4 +388,4 @@ fn check_echo(id: u64, outcome: Outcome<u64>) -> Option<String> {
 #[cfg(any(feature = "v2", feature = "v5"))]
 component!(Ledger, Hold);
 #[cfg(not(any(feature = "v2", feature = "v5")))]
-component!(Ledger, Hold; on_trap = suspend);
+component!(Ledger, Hold);

@@ -42,4 +42,8 @@ impl Ledger {
     }
 }
 
+// The 0.2 SDK builds v1 and v2.
+#[cfg(not(feature = "v3"))]
 component!(Ledger; on_trap = suspend);
+#[cfg(feature = "v3")]
+component!(Ledger);

@@ -1,6 +1,6 @@
 //! A module's description of its interface and stored state.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use serde::{Deserialize, Serialize};
 
@@ -24,15 +24,46 @@ pub struct Manifest {
     pub layouts: Option<Layouts>,
 }
 
-/// What the kernel does after rolling back a trapped delivery.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Which trapped events stay at the head of the queue, until the component is upgraded or resumed. After any other
+/// trap, the kernel rejects the call or records a dead letter, and continues.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TrapPolicy {
-    /// Reject the call or record a dead letter, then continue.
+    /// None.
     #[default]
     Reject,
-    /// Keep the event at the head of the queue until the component is upgraded or resumed.
+    /// Those of every method and handler.
     Suspend,
+    /// Those of the listed methods and handlers.
+    SuspendIn(Vec<EntryPoint>),
+}
+
+/// The code that handles a message or a notification.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EntryPoint {
+    Method { kind: String, name: String },
+    Handler(String),
+}
+
+impl TrapPolicy {
+    /// Whether a trap in `entry_point` suspends the component.
+    pub fn must_complete(&self, entry_point: &EntryPoint) -> bool {
+        match self {
+            Self::Reject => false,
+            Self::Suspend => true,
+            Self::SuspendIn(entry_points) => entry_points.contains(entry_point),
+        }
+    }
+}
+
+impl fmt::Display for EntryPoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Method { kind, name } => write!(formatter, "{kind}.{name}"),
+            Self::Handler(name) => formatter.write_str(name),
+        }
+    }
 }
 
 /// A class of objects. `schema.name` is the kind's name.
@@ -101,6 +132,25 @@ impl Manifest {
         let entries = self.entry_schemas.iter().map(|schema| (SchemaOwner::Entry as _, schema));
         let schemas = kinds.chain(handlers).chain(entries);
         schemas.map(|(create_owner, schema)| (create_owner(schema.name.clone()), schema))
+    }
+
+    /// The methods of each kind, and then the handlers.
+    pub fn iter_entry_points(&self) -> impl Iterator<Item = EntryPoint> {
+        let methods = self.kinds.iter().flat_map(|KindSpec { schema, methods, .. }| {
+            methods.iter().map(|method| EntryPoint::Method {
+                kind: schema.name.clone(),
+                name: method.name.clone(),
+            })
+        });
+        methods.chain(self.handlers.iter().map(|schema| EntryPoint::Handler(schema.name.clone())))
+    }
+
+    pub fn list_suspending_entry_points(&self) -> BTreeSet<EntryPoint> {
+        match &self.on_trap {
+            TrapPolicy::Reject => BTreeSet::new(),
+            TrapPolicy::Suspend => self.iter_entry_points().collect(),
+            TrapPolicy::SuspendIn(entry_points) => entry_points.iter().cloned().collect(),
+        }
     }
 
     pub fn find_kind(&self, name: &str) -> Option<&KindSpec> {

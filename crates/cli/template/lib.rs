@@ -9,7 +9,8 @@ pub struct Counter {
     unknown: UnknownFields,
 }
 
-/// Each `pub fn` is a method, and each call of it is one transaction.
+/// Each `pub fn` is a method, and each call of it is one transaction. A panic rejects the call.
+/// With `#[must_complete]` it suspends the component instead: use that after a commit point.
 #[object]
 impl Counter {
     /// Adds `amount` and returns the new total.

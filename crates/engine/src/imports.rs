@@ -30,21 +30,11 @@ pub(crate) struct GuestContext {
     pub memory: Option<Memory>,
     pub card_table: Option<Memory>,
     pub memory_limit_bytes: usize,
-    pub has_exceeded_memory: bool,
-    /// Present once the guest has marked the end of its arguments' decoding.
-    pub argument_usage: Option<ArgumentUsage>,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct ArgumentUsage {
-    pub remaining_fuel: u64,
-    pub memory_bytes: usize,
 }
 
 impl ResourceLimiter for GuestContext {
     fn memory_growing(&mut self, _: usize, desired: usize, _: Option<usize>) -> Result<bool> {
         if desired > self.memory_limit_bytes {
-            self.has_exceeded_memory = true;
             bail!("memory_bytes={desired} exceeds the limit of {}", self.memory_limit_bytes);
         }
         Ok(true)
@@ -79,15 +69,9 @@ pub(crate) fn create_linker(engine: &wasmtime::Engine) -> Result<Linker<GuestCon
     Ok(linker)
 }
 
-/// Consumes the input, so that a guest cannot make the host copy it again for no fuel. Without an
-/// input, it marks the end of the arguments' decoding.
+/// Consumes the input, so that a guest cannot make the host copy it again for no fuel.
 fn read_input(mut caller: Caller<'_, GuestContext>, pointer: u32) -> Result<()> {
     let length = caller.data().input.len();
-    if length == 0 {
-        let memory = caller.data().memory.expect("no guest code runs during instantiation");
-        let (remaining_fuel, memory_bytes) = (caller.get_fuel()?, memory.data_size(&caller));
-        caller.data_mut().argument_usage = Some(ArgumentUsage { remaining_fuel, memory_bytes });
-    }
     let (destination, context) = get_guest_bytes(&mut caller, pointer, length)?;
     destination.copy_from_slice(&context.input);
     context.input.clear();

@@ -5,20 +5,18 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use vatwork_abi::{Completion, ModuleHash};
+use vatwork_abi::ModuleHash;
 use vatwork_types::engine::ExecutionLimits;
 use wasmtime::{Global, Memory, Result, Store, TypedFunc, Val, error::Context, format_err};
 
 use crate::{
-    host_failure::is_host_failure,
-    imports::{ArgumentUsage, GuestContext},
+    imports::GuestContext,
     instrument::write_barrier::{CARD_TABLE_NAME, drain_dirty_ranges},
     linking::LinkedModule,
     memory_image::MemoryImage,
 };
 
 const OS_PAGE_BYTES: usize = 4096;
-const TRAP_QUERY_FUEL: u64 = 1000;
 
 /// An export that the engine calls.
 #[derive(Clone, Copy)]
@@ -37,7 +35,6 @@ pub(crate) struct GuestInstance {
     describe: TypedFunc<(), ()>,
     describe_defaults: Option<TypedFunc<(), ()>>,
     check_overflow: Option<TypedFunc<(), ()>>,
-    is_decoding_arguments: Option<TypedFunc<(), u32>>,
     deliver: TypedFunc<u32, ()>,
     memory: Memory,
     card_table: Memory,
@@ -85,9 +82,6 @@ impl GuestInstance {
                 .get_typed_func(&mut store, "vatwork_describe_defaults")
                 .ok(),
             check_overflow: instance.get_typed_func(&mut store, "vatwork_check_overflow").ok(),
-            is_decoding_arguments: instance
-                .get_typed_func(&mut store, "vatwork_is_decoding_arguments")
-                .ok(),
             deliver: instance
                 .get_typed_func(&mut store, "vatwork_deliver")
                 .context("the module must export `vatwork_deliver(i32)`")?,
@@ -118,7 +112,6 @@ impl GuestInstance {
         let context = self.store.data_mut();
         context.input = input;
         context.memory_limit_bytes = limits.memory_bytes;
-        (context.has_exceeded_memory, context.argument_usage) = (false, None);
         self.store.fuel_async_yield_interval(Some(limits.slice_fuel))?;
         self.store.set_fuel(limits.total_fuel)?;
         match entry_point {
@@ -129,50 +122,9 @@ impl GuestInstance {
                 let export = export.as_ref().context("the module lacks the optional export")?;
                 export.call_async(&mut self.store, ()).await?
             }
-            EntryPoint::Deliver => {
-                if let Err(trap) = self.deliver.call_async(&mut self.store, input_length).await {
-                    let used_fuel = limits.total_fuel - self.store.get_fuel()?;
-                    return self.attribute_trap(trap, limits).await.map(|()| used_fuel);
-                }
-            }
+            EntryPoint::Deliver => self.deliver.call_async(&mut self.store, input_length).await?,
         }
         Ok(limits.total_fuel - self.store.get_fuel()?)
-    }
-
-    /// Whether `trap` is the exhaustion of the fuel or the memory, of which decoding the arguments took
-    /// more than it left.
-    fn is_exhausted_by_arguments(&self, trap: &wasmtime::Error, limits: ExecutionLimits) -> bool {
-        let context = self.store.data();
-        let Some(ArgumentUsage { remaining_fuel, memory_bytes }) = context.argument_usage else {
-            return false;
-        };
-        if context.has_exceeded_memory {
-            let added_bytes = memory_bytes - self.initial_memory.memory_bytes;
-            return added_bytes > limits.memory_bytes.saturating_sub(memory_bytes);
-        }
-        trap.downcast_ref() == Some(&wasmtime::Trap::OutOfFuel)
-            && remaining_fuel < limits.total_fuel / 2
-    }
-
-    /// Returns `trap`, unless the arguments caused it: then their rejection is the output.
-    async fn attribute_trap(
-        &mut self,
-        trap: wasmtime::Error,
-        limits: ExecutionLimits,
-    ) -> Result<()> {
-        let export = self.is_decoding_arguments.as_ref().filter(|_| !is_host_failure(&trap));
-        let Some(export) = export else { return Err(trap) };
-        self.store.set_fuel(TRAP_QUERY_FUEL)?;
-        let message = if self.is_exhausted_by_arguments(&trap, limits) {
-            format!("the call exceeded a limit, over half of which its arguments used: {trap:#}")
-        } else if matches!(export.call_async(&mut self.store, ()).await, Ok(1)) {
-            format!("decoding the arguments exceeded a limit: {trap:#}")
-        } else {
-            return Err(trap);
-        };
-        let output = postcard::to_stdvec(&Completion::InvalidArguments { message })?;
-        self.store.data_mut().output = Some(output);
-        Ok(())
     }
 
     /// Restores the state after instantiation. Returns false if memory grew, which Wasm cannot undo.

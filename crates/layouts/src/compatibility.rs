@@ -1,9 +1,10 @@
 //! Decides whether a new module can take over a component's stored state and callers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vatwork_abi::{
-    DECISION_HANDLER, Durability, KindSpec, RESTORE_HANDLER, SchemaOwner, layout::Type,
+    DECISION_HANDLER, Durability, EntryPoint, KindSpec, Manifest, RESTORE_HANDLER, SchemaOwner,
+    layout::Type,
 };
 
 use crate::{
@@ -26,7 +27,7 @@ pub struct Verdict {
     pub problems: Vec<String>,
     /// Accepted differences.
     pub changes: Vec<String>,
-    /// What would prevent a rollback, and what would be refused with other live records.
+    /// What would prevent a rollback, what would be refused with other live records, and lost `#[must_complete]`s.
     pub warnings: Vec<String>,
 }
 
@@ -52,9 +53,7 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, RecordLayouts)> {
     if old_root != new_root {
         verdict.problems.push(format!("the root kind changes from {old_root:?} to {new_root:?}"));
     }
-    if old.manifest.on_trap != new.manifest.on_trap {
-        verdict.changes.push(format!("on_trap changes to {:?}", new.manifest.on_trap));
-    }
+    verdict.describe_trap_policy_changes(&old.manifest, &new.manifest);
     let mut changed_owners = Vec::new();
     for owner in old.iter_owners() {
         let change_count = verdict.changes.len();
@@ -138,6 +137,27 @@ fn find_obstacle(
 }
 
 impl Verdict {
+    fn describe_trap_policy_changes(&mut self, old: &Manifest, new: &Manifest) {
+        if old.on_trap == new.on_trap {
+            return;
+        }
+        let [old_marks, new_marks] = [old, new].map(Manifest::list_suspending_entry_points);
+        let new_entry_points = BTreeSet::from_iter(new.iter_entry_points());
+        let join = |entry_points: &mut dyn Iterator<Item = &EntryPoint>| {
+            Some(Vec::from_iter(entry_points.map(EntryPoint::to_string)).join(", "))
+                .filter(|names| !names.is_empty())
+        };
+        let added = join(&mut new_marks.difference(&old_marks));
+        self.changes
+            .extend(added.map(|names| format!("a trap now suspends the component in {names}")));
+        let removed = join(
+            &mut old_marks.difference(&new_marks).filter(|mark| new_entry_points.contains(mark)),
+        );
+        self.warnings.extend(removed.map(|names| {
+            format!("no #[must_complete], so a trap is now a rejection or a dead letter in {names}")
+        }));
+    }
+
     fn describe_schema_changes(&mut self, owner: &SchemaOwner, check: &RecordCheck) -> Result {
         let RecordCheck { running: old, new, budget, .. } = *check;
         let old_schema = old.find_schema(owner).expect("the owner is the old module's");

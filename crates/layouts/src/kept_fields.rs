@@ -167,7 +167,7 @@ impl LayoutBuilder<'_> {
             name: new.manifest.name.clone(),
             version: "extended".into(),
             root_kind: new.manifest.root_kind.clone(),
-            on_trap: new.manifest.on_trap,
+            on_trap: new.manifest.on_trap.clone(),
             kinds: Vec::new(),
             handlers: Vec::new(),
             entry_schemas: Vec::new(),

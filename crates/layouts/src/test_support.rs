@@ -5,7 +5,7 @@ use std::{rc::Rc, sync::Arc};
 use vatwork_abi::{Manifest, SchemaOwner};
 use vatwork_sdk::{
     Data,
-    private::{Component, Durability, Kind, RecordType, TrapPolicy},
+    private::{Component, Durability, Kind, RecordType},
 };
 use vatwork_types::{hash_module, manifest::decode_manifest};
 
@@ -25,8 +25,8 @@ pub fn create_state_manifest<T: Data>() -> Manifest {
 }
 
 pub fn create_manifest(kinds: Vec<Kind>) -> Manifest {
-    let (on_trap, kinds) = (TrapPolicy::Reject, kinds.leak());
-    Component { name: "test", version: "1", on_trap, start: |_| Ok(()), kinds }.describe_module()
+    let kinds = kinds.leak();
+    Component { name: "test", version: "1", start: |_| Ok(()), kinds }.describe_module()
 }
 
 /// What the SDK of format version 1 emits for the same source.

@@ -30,8 +30,14 @@ fn generate_fallible_invocation(
 }
 
 pub fn generate_method_entry(object_type: &Ident, method: &Function) -> Option<TokenStream> {
-    let Function { role: Role::Method { is_idempotent }, conditions, access, return_type, .. } =
-        method
+    let Function {
+        role: Role::Method { is_idempotent },
+        must_complete,
+        conditions,
+        access,
+        return_type,
+        ..
+    } = method
     else {
         return None;
     };
@@ -45,6 +51,7 @@ pub fn generate_method_entry(object_type: &Ident, method: &Function) -> Option<T
         ::vatwork_sdk::private::MethodEntry {
             name: #wire_name,
             is_idempotent: #is_idempotent,
+            must_complete: #must_complete,
             describe_parameters: <#struct_name as ::vatwork_sdk::Data>::describe_fields,
             describe_result: <#output as ::vatwork_sdk::Data>::describe_type,
             parameters_layout: <#struct_name as ::vatwork_sdk::private::Layout>::describe_layout,
@@ -74,7 +81,7 @@ pub fn generate_handler_entry(
     kind_name: &str,
     handler: &Function,
 ) -> TokenStream {
-    let Function { conditions, input_type, .. } = handler;
+    let Function { conditions, input_type, must_complete, .. } = handler;
     let (name, struct_name) = (get_handler_name(kind_name, handler), handler.get_struct_name());
     let has_receiver = handler.access.is_some();
     let mut body = generate_fallible_invocation(object_type, handler, quote!(()));
@@ -88,6 +95,7 @@ pub fn generate_handler_entry(
             context: ::vatwork_sdk::private::RecordType::of::<#struct_name>(),
             describe_outcomes: <#input_type as ::vatwork_sdk::HandlerInput>::describe_outcomes,
             has_receiver: #has_receiver,
+            must_complete: #must_complete,
             invoke: |context, outcomes| {
                 let context = ::vatwork_sdk::private::Stored::<#struct_name>::from_record(context);
                 let (object, arguments) = (context.get_bound_object(), context.value);

@@ -9,6 +9,9 @@ use syn::{
 
 use crate::{data::expand_attribute, versioning::SchemaOptions};
 
+pub const MUST_COMPLETE_USAGE: &str =
+    "#[must_complete] applies only to a `pub` method, a #[handler] or a #[timer] of an #[object]";
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
     Method { is_idempotent: bool },
@@ -46,6 +49,8 @@ pub struct Parameter {
 
 pub struct Function {
     pub role: Role,
+    /// Whether a trap suspends the component.
+    pub must_complete: bool,
     pub name: Ident,
     /// The `#[cfg]` attributes, which every generated item repeats.
     pub conditions: TokenStream,
@@ -87,6 +92,7 @@ impl Function {
         };
         Ok(Self {
             role,
+            must_complete: parse_must_complete(attributes, role)?,
             name: signature.ident.clone(),
             conditions: filter_attributes(attributes, "cfg"),
             documentation: filter_attributes(attributes, "doc"),
@@ -177,6 +183,20 @@ fn parse_role(attributes: &[Attribute]) -> Result<(Role, TokenStream)> {
         Meta::List(options) if role.is_continuation() => Ok((role, options.tokens.clone())),
         meta => meta.require_path_only().map(|_| (role, TokenStream::new())),
     }
+}
+
+pub fn is_must_complete(attribute: &Attribute) -> bool {
+    attribute.path().is_ident("must_complete")
+}
+
+fn parse_must_complete(attributes: &[Attribute], role: Role) -> Result<bool> {
+    let Some(attribute) = attributes.iter().find(|attribute| is_must_complete(attribute)) else {
+        return Ok(false);
+    };
+    if matches!(role, Role::Init | Role::OnUpgrade | Role::OnRestore) {
+        return Err(Error::new_spanned(attribute, MUST_COMPLETE_USAGE));
+    }
+    attribute.meta.require_path_only().map(|_| true)
 }
 
 fn check_signature(signature: &Signature) -> Result<()> {

@@ -6,7 +6,7 @@ use syn::{Error, ItemTrait, Result, TraitItem};
 
 use crate::{
     client::{generate_client_methods, generate_reference_type},
-    function::{Function, Role, filter_attributes},
+    function::{Function, MUST_COMPLETE_USAGE, Role, filter_attributes},
 };
 
 pub fn expand_interface(definition: ItemTrait) -> Result<TokenStream> {
@@ -30,7 +30,10 @@ fn parse_method(item: &TraitItem) -> Result<Function> {
         && let method = Function::parse(&declaration.attrs, &declaration.sig)?
         && matches!(method.role, Role::Method { .. })
     {
-        return Ok(method);
+        return match method.must_complete {
+            true => Err(Error::new_spanned(&declaration.sig.ident, MUST_COMPLETE_USAGE)),
+            false => Ok(method),
+        };
     }
     Err(Error::new_spanned(item, "an interface holds only method declarations without a body"))
 }

@@ -43,8 +43,8 @@ pub fn derive_data(item: TokenStream) -> TokenStream {
 
 /// Makes the `pub` methods of an `impl` block callable, and generates the client `<Type>Ref`.
 ///
-/// Options: `transient`, and `name = "Kind"`. Attributes of functions: `#[idempotent]`,
-/// `#[handler]`, `#[timer]`, `#[init]` and `#[on_upgrade]`.
+/// Options: `transient`, `must_complete`, and `name = "Kind"`. Attributes of functions: `#[idempotent]`,
+/// `#[must_complete]`, `#[handler]`, `#[timer]`, `#[init]`, `#[on_upgrade]` and `#[on_restore]`.
 #[proc_macro_attribute]
 pub fn object(options: TokenStream, item: TokenStream) -> TokenStream {
     object::expand_object(options.into(), parse_macro_input!(item)).into()

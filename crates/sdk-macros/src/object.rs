@@ -10,7 +10,7 @@ use syn::{
 use crate::{
     client::{generate_client_methods, generate_reference_type},
     dispatch,
-    function::{Function, Role},
+    function::{Function, MUST_COMPLETE_USAGE, Role, is_must_complete},
     tail_calls::bind_tail_calls,
 };
 
@@ -23,7 +23,9 @@ pub fn expand_object(options: TokenStream, mut block: ItemImpl) -> TokenStream {
             if matches!(function.vis, Visibility::Public(_)) {
                 bind_tail_calls(function);
             }
-            function.attrs.retain(|attribute| Role::from_attribute(attribute).is_none());
+            function.attrs.retain(|attribute| {
+                Role::from_attribute(attribute).is_none() && !is_must_complete(attribute)
+            });
         }
     }
     quote!(#block #generated)
@@ -43,16 +45,19 @@ impl ObjectDefinition {
     fn parse(options: TokenStream, block: &ItemImpl) -> Result<Self> {
         let object_type = parse_object_type(block)?;
         let (mut kind_name, mut durability) = (object_type.to_string(), quote!(Durable));
+        let mut must_complete = false;
         let parser = syn::meta::parser(|option| {
             match option.path.require_ident()?.to_string().as_str() {
                 "transient" => durability = quote!(Transient),
+                "must_complete" => must_complete = true,
                 "name" => kind_name = option.value()?.parse::<LitStr>()?.value(),
-                _ => return Err(option.error("expected `transient` or `name`")),
+                _ => return Err(option.error("expected `transient`, `must_complete` or `name`")),
             }
             Ok(())
         });
         parser.parse2(options)?;
-        let (functions, function_errors) = parse_functions(block, &object_type);
+        let (mut functions, function_errors) = parse_functions(block, &object_type);
+        functions.iter_mut().for_each(|function| function.must_complete |= must_complete);
         check_unique(&functions, Role::Init, "#[init]")?;
         check_unique(&functions, Role::OnUpgrade, "#[on_upgrade]")?;
         check_unique(&functions, Role::OnRestore, "#[on_restore]")?;
@@ -159,6 +164,8 @@ fn parse_functions(block: &ItemImpl, object_type: &Ident) -> (Vec<Function>, Vec
                 Ok(function) => functions.push(function),
                 Err(error) => errors.push(error),
             }
+        } else if let Some(mark) = item.attrs.iter().find(|attribute| is_must_complete(attribute)) {
+            errors.push(Error::new_spanned(mark, MUST_COMPLETE_USAGE));
         }
     }
     (functions, errors)

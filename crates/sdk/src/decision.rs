@@ -23,6 +23,7 @@ pub(crate) static DEADLINE_HANDLER: HandlerEntry = HandlerEntry {
     context: RecordType::of::<AbortResolver>(),
     describe_outcomes: <()>::describe_outcomes,
     has_receiver: false,
+    must_complete: true,
     invoke: handle_deadline,
 };
 

@@ -19,6 +19,7 @@ pub(crate) static RETRY_HANDLER: HandlerEntry = HandlerEntry {
     context: RecordType::of::<Attempt>(),
     describe_outcomes: crate::Outcome::<AnyValue>::describe_outcomes,
     has_receiver: false,
+    must_complete: true,
     invoke: handle_outcome,
 };
 

@@ -6,7 +6,7 @@ use vatwork_sdk::{
         layout::{Layouts, Type, TypeIndex},
     },
     prelude::*,
-    private::{Component, LayoutCollector, TrapPolicy},
+    private::{Component, LayoutCollector},
 };
 
 /// The type inside the `Named` at `index`.
@@ -78,8 +78,8 @@ fn entry_types_that_share_a_name_keep_the_promise_types_that_they_share() {
     }
     #[object]
     impl Root {}
-    let (on_trap, kinds) = (TrapPolicy::Reject, const { &[Root::KIND] });
-    let component = Component { name: "test", version: "1", on_trap, start: |_| Ok(()), kinds };
+    let kinds = const { &[Root::KIND] };
+    let component = Component { name: "test", version: "1", start: |_| Ok(()), kinds };
     let layouts = component.describe_module().layouts.unwrap();
     let promises = layouts.get_type(layouts.records.last().unwrap().value).list_parts();
     let promises: Vec<_> = promises.into_iter().map(|index| layouts.get_type(index)).collect();

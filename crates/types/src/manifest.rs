@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use vatwork_abi::{
-    Durability, Manifest, ModuleHash, Schema,
+    Durability, Manifest, ModuleHash, Schema, TrapPolicy,
     layout::{EnumType, Layouts, NamedType, Tagging, Type, TypeIndex},
     limits::{MAX_IDENTIFIER_BYTES, MAX_NESTING_DEPTH},
 };
@@ -27,12 +27,27 @@ pub fn decode_manifest(encoded: &[u8]) -> Result<Manifest> {
     for kind in &manifest.kinds {
         check_names("method", kind.methods.iter().map(|method| &method.name))?;
     }
+    check_trap_policy(&manifest)?;
     match manifest.find_kind(&manifest.root_kind) {
         Some(kind) if kind.durability == Durability::Durable => Ok(manifest),
         _ => {
             Err(format!("root_kind={:?} is not a durable kind of the manifest", manifest.root_kind))
         }
     }
+}
+
+/// A misspelt entry point would lose its trapped events as dead letters.
+fn check_trap_policy(manifest: &Manifest) -> Result<()> {
+    let TrapPolicy::SuspendIn(listed) = &manifest.on_trap else { return Ok(()) };
+    let declared = BTreeSet::from_iter(manifest.iter_entry_points());
+    listed.iter().find(|entry_point| !declared.contains(entry_point)).map_or(
+        Ok(()),
+        |entry_point| {
+            Err(format!(
+                "on_trap lists entry_point={entry_point}, which the manifest does not declare"
+            ))
+        },
+    )
 }
 
 /// Every module of the Rust SDK has this handler.

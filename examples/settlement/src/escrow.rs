@@ -3,6 +3,9 @@
 //! Locked funds are released only by the contract's word or by its termination. No timer of the escrow
 //! and no other rejection releases them, because the contract may already have committed the trade's
 //! other leg. A trade's deadline belongs to the contract's [`Decision`].
+//!
+//! Every step that releases locked funds must complete: if `commit_leg` or `credit_funds` were rejected after a
+//! trap, half a trade would be committed. Only the hub, its contracts and other escrows may hold an `EscrowRef`.
 
 use std::collections::BTreeMap;
 
@@ -147,6 +150,7 @@ impl Escrow {
     }
 
     #[handler]
+    #[must_complete]
     fn apply_verdict(&mut self, leg: Leg, verdict: Verdict<Parties>) -> Result<()> {
         match verdict {
             Verdict::Committed(parties) => {
@@ -180,6 +184,7 @@ impl Escrow {
     }
 
     /// Moves a locked leg to `payee`. The call returns once `payee` has the funds.
+    #[must_complete]
     pub fn commit_leg(
         &mut self,
         leg_id: LegId,
@@ -190,6 +195,7 @@ impl Escrow {
         Ok(payee.credit_funds(leg.asset, leg.amount).tail_call())
     }
 
+    #[must_complete]
     pub fn refund_leg(&mut self, leg_id: LegId) -> Result<(), EscrowError> {
         let leg = self.remove_leg(leg_id)?;
         self.available[leg.asset] += leg.amount;
@@ -197,6 +203,7 @@ impl Escrow {
     }
 
     /// Receives a leg from another escrow. The hub keeps the sum of all accounts within `u64`.
+    #[must_complete]
     pub fn credit_funds(&mut self, asset: Asset, amount: u64) {
         self.available[asset] += amount;
     }
@@ -240,6 +247,7 @@ impl Escrow {
     }
 
     #[handler]
+    #[must_complete]
     fn handle_exit(
         &mut self,
         subscription: Subscription,
@@ -265,6 +273,7 @@ impl Escrow {
     /// A rejection means that the contract was lost with its shard. It may have committed a trade's
     /// other leg, so its legs stay locked until an operator has reconciled them.
     #[handler]
+    #[must_complete]
     fn handle_monitor(
         &mut self,
         subscription: Subscription,
@@ -292,6 +301,7 @@ impl Escrow {
     }
 
     #[timer]
+    #[must_complete]
     fn continue_release(&mut self, contract_id: MemberId) -> Result<()> {
         Ok(self.release_legs(contract_id)?)
     }

@@ -1,4 +1,4 @@
-//! Suspends on a trap. Version 1 traps on job 13; version 2 fixes that and reorders its handlers;
+//! Jobs and quotes must complete. Version 1 traps on job 13; version 2 fixes that and reorders its handlers;
 //! version 3 removes a handler and a method.
 
 use vatwork_sdk::prelude::*;
@@ -15,6 +15,7 @@ impl Worker {
         self.history.clone()
     }
 
+    #[must_complete]
     pub fn process_job(&mut self, job: u32) {
         self.record_event(format!("job {job}"));
         assert!(cfg!(feature = "v2") || job != 13, "cannot process job={job}");
@@ -28,6 +29,7 @@ impl Worker {
 
     #[cfg(not(feature = "v2"))]
     #[handler]
+    #[must_complete]
     fn record_quote(&mut self, order_id: u32, _price: Outcome<u32>) {
         self.record_event(format!("obsolete quote for order {order_id}"));
     }
@@ -40,6 +42,7 @@ impl Worker {
 
     #[cfg(feature = "v2")]
     #[handler]
+    #[must_complete]
     fn record_quote(&mut self, order_id: u32, price: Outcome<u32>) -> Result<()> {
         self.record_event(format!("order {order_id} costs {}", price?));
         Ok(())
@@ -50,4 +53,4 @@ impl Worker {
     }
 }
 
-component!(Worker; on_trap = suspend);
+component!(Worker);

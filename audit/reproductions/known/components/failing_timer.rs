@@ -6,7 +6,8 @@ use vatwork_sdk::prelude::*;
 #[derive(Default)]
 pub struct Escrow {}
 
-#[object]
+#[cfg_attr(feature = "v2", object(must_complete))]
+#[cfg_attr(not(feature = "v2"), object)]
 impl Escrow {
     pub fn schedule_refund(&self, amount: u64) {
         set_timer(Duration::from_millis(1), Self::handlers().send_refund(amount));
@@ -18,7 +19,4 @@ impl Escrow {
     }
 }
 
-#[cfg(feature = "v2")]
-component!(Escrow; on_trap = suspend);
-#[cfg(not(feature = "v2"))]
 component!(Escrow);

@@ -21,7 +21,8 @@ pub struct Party {
     entries: Map<u64, u64>,
 }
 
-#[object]
+#[cfg_attr(any(feature = "key", feature = "v2"), object(must_complete))]
+#[cfg_attr(not(any(feature = "key", feature = "v2")), object)]
 impl Party {
     pub fn invoke_syscalls(&self, requests: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
         let invoke_syscall = |request: Vec<u8>| unsafe {
@@ -108,7 +109,4 @@ impl Party {
     }
 }
 
-#[cfg(any(feature = "key", feature = "v2"))]
-component!(Party; on_trap = suspend);
-#[cfg(not(any(feature = "key", feature = "v2")))]
 component!(Party);

@@ -1,4 +1,4 @@
-//! An escrow with `on_trap = suspend` that joins statements, and the peer that returns them.
+//! An escrow whose deliveries all must complete that joins statements, and the peer that returns them.
 use std::time::Duration;
 
 use vatwork_sdk::prelude::*;
@@ -9,7 +9,7 @@ pub struct Escrow {
     events: Vec<String>,
 }
 
-#[object]
+#[object(must_complete)]
 impl Escrow {
     pub fn get_statement(&self) -> Vec<u128> {
         vec![1; 10_000]
@@ -39,4 +39,4 @@ impl Escrow {
     }
 }
 
-component!(Escrow; on_trap = suspend);
+component!(Escrow);

@@ -1,4 +1,4 @@
-//! An escrow with `on_trap = suspend`, which is also its own counterparty.
+//! An escrow whose deliveries all must complete, which is also its own counterparty.
 use std::time::Duration;
 
 use vatwork_sdk::prelude::*;
@@ -10,7 +10,7 @@ pub struct Escrow {
     resolver: Option<Resolver<EscrowRef>>,
 }
 
-#[object]
+#[object(must_complete)]
 impl Escrow {
     pub fn get_statement(&self, byte_count: u64) -> String {
         "x".repeat(byte_count as usize)
@@ -68,4 +68,4 @@ impl Escrow {
     }
 }
 
-component!(Escrow; on_trap = suspend);
+component!(Escrow);

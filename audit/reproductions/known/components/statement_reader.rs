@@ -1,4 +1,4 @@
-//! An escrow with `on_trap = suspend` that reads a counterparty's answer, and that counterparty.
+//! An escrow with a step that must complete that reads a counterparty's answer, and that counterparty.
 use vatwork_sdk::prelude::*;
 
 #[data]
@@ -67,6 +67,9 @@ impl Escrow {
     pub fn get_events(&self) -> Vec<String> {
         self.events.clone()
     }
+
+    #[must_complete]
+    pub fn commit_leg(&mut self) {}
 }
 
-component!(Escrow; on_trap = suspend);
+component!(Escrow);

@@ -1,4 +1,4 @@
-//! An escrow with `on_trap = suspend`, none of whose methods can panic.
+//! An escrow, none of whose methods can panic.
 use vatwork_sdk::prelude::*;
 
 #[data]
@@ -20,4 +20,4 @@ impl Escrow {
     }
 }
 
-component!(Escrow; on_trap = suspend);
+component!(Escrow);

@@ -1,10 +1,20 @@
 //! `vatwork terminate`, `suspend`, `resume` and `migrate`
 
-use anyhow::Result;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
 use serde_json::json;
-use vatwork_types::ComponentId;
+use vatwork_client::Operator;
+use vatwork_types::{
+    ComponentId,
+    inspect::{ComponentStatus, ComponentSummary},
+};
 
 use crate::connection::ComponentOptions;
+
+/// How long `resume` waits for the first delivery, which can wait for another shard.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 pub struct TerminateArguments {
@@ -41,9 +51,37 @@ pub fn run_suspend(target: ComponentOptions) -> Result<()> {
 
 pub fn run_resume(target: ComponentOptions) -> Result<()> {
     target.run_command(async |operator, component| {
+        let previous = operator.get_component(component).await?.summary;
         operator.resume(component).await?;
-        print_status(&target, component, "running")
+        match wait_for_next_delivery(operator, &previous).await? {
+            ComponentStatus::Running => print_status(&target, component, "running"),
+            ComponentStatus::Terminated { .. } => print_status(&target, component, "terminated"),
+            ComponentStatus::Suspended { reason } => bail!(
+                "{} was resumed, and is suspended again: {reason}\nAn event that trapped stays at \
+                 the head of the queue, so remove the cause, or run `vatwork upgrade`.",
+                target.name
+            ),
+        }
     })
+}
+
+/// Returns the status once a delivery has followed `previous`, or none is due. An event that has trapped runs first.
+async fn wait_for_next_delivery(
+    operator: &Operator,
+    previous: &ComponentSummary,
+) -> Result<ComponentStatus> {
+    let deadline = Instant::now() + DELIVERY_TIMEOUT;
+    loop {
+        let summary = operator.get_component(previous.component).await?.summary;
+        if summary.status != ComponentStatus::Running
+            || summary.activity.delivery_count != previous.activity.delivery_count
+            || summary.queued_event_count == 0
+            || Instant::now() >= deadline
+        {
+            return Ok(summary.status);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 pub fn run_migrate(target: ComponentOptions) -> Result<()> {

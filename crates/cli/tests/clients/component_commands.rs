@@ -159,6 +159,17 @@ fn suspended_component_holds_its_messages() {
 }
 
 #[test]
+fn resume_fails_if_the_trapped_event_suspends_its_component_again() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy worker test_worker_v1.wasm");
+    cluster.run(r#"call worker process_job {"job":13} --one-way"#);
+    wait_until(|| cluster.run_json("inspect worker")["summary"]["trap_count"] == 1);
+    cluster.assert_failure("resume worker", "is suspended again");
+    cluster.run("upgrade worker test_worker_v2.wasm");
+    assert!(cluster.run("resume worker").contains("is running"));
+}
+
+#[test]
 fn migrate_rewrites_each_old_record_once() {
     let cluster = TestCluster::start(1);
     cluster.run("deploy ledger test_ledger_v1.wasm");

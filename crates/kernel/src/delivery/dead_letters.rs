@@ -195,7 +195,7 @@ impl Kernel {
         }
     }
 
-    /// Marks the notification that `on_trap = suspend` holds in the inbox, if there is one.
+    /// Marks the notification that has suspended `component` by a trap, if there is one.
     pub(crate) fn mark_trapped_watcher(&mut self, component: HolderId) {
         if let Some(lane) = self.store.get_component(component).trapped_lane
             && let Event::Notification { watcher, .. } = *self.store.peek_event(component, lane)

@@ -8,15 +8,16 @@ pub mod kernel_errors;
 mod letter_reports;
 pub mod one_way_results;
 pub mod routing;
+mod traps;
 
 use std::{rc::Rc, task::Poll};
 
-use vatwork_abi::{self as abi, LocalName, Reason, Rejection, TrapPolicy};
+use vatwork_abi::{self as abi, LocalName, Reason, Rejection};
 use vatwork_types::engine::{Execution, ExecutionStatus, GuestModule};
 
 use crate::{
     Kernel,
-    delivery::dead_letters::{describe_reason, truncate_text},
+    delivery::dead_letters::truncate_text,
     identity::{HolderId, Identity},
     lifecycle::upgrade::StartPlan,
     references::bodies::records::is_body_name,
@@ -30,8 +31,6 @@ use crate::{
 
 const DELIVERY_COST_NS: u64 = 3000;
 const FUEL_PER_NS: u64 = 2;
-/// Begins the message of the `InvalidArguments` that the engine makes of a trap during decoding.
-const DECODING_LIMIT_PREFIX: &str = "decoding the arguments exceeded a limit";
 pub const SETTLEMENT_BUDGET_NS: u64 = 200_000;
 
 /// What a delivery's result is used for.
@@ -135,18 +134,15 @@ impl Kernel {
                     return;
                 }
                 let max_bytes = self.config.execution_limits.memory_bytes;
-                let is_undecodable =
-                    self.executions.undecodable_watchers.contains(&(component, watcher));
-                let mut scope = self.open_scope(&mut transaction);
-                let event = scope.import_notification(watcher, max_bytes, is_undecodable);
+                let event =
+                    self.open_scope(&mut transaction).import_notification(watcher, max_bytes);
                 event.map(|event| transaction.encode_delivery(&event))
             }
         };
         match input {
             Ok(input) => self.start_execution(module, transaction, input, lane, Purpose::Event),
             Err(reason @ Reason::Trapped { .. }) => {
-                let trap_policy = module.get_manifest().on_trap;
-                self.finish_event(component, lane, trap_policy, Err(reason.into()));
+                self.fail_event(component, lane, transaction.get_version(), reason.into());
             }
             Err(reason) => self.reject_event(component, lane, reason.into()),
         }
@@ -243,21 +239,27 @@ impl Kernel {
             }
         }
         let ActiveDelivery { transaction, lane, purpose, .. } = delivery;
-        let trap_policy = transaction.get_version().manifest.on_trap;
-        let result = match result {
-            Ok(None) => {
-                self.store.count_copy(transaction.get_staged_bytes() + output_bytes);
-                Ok(transaction)
-            }
-            Ok(Some(rejection)) => Err(rejection),
-            Err(message) => Err(Reason::Trapped { message: truncate_text(message) }.into()),
-        };
-        match purpose {
+        let rejection = result.unwrap_or_else(|message| {
+            Some(Reason::Trapped { message: truncate_text(message) }.into())
+        });
+        if rejection.is_none() {
+            self.store.count_copy(transaction.get_staged_bytes() + output_bytes);
+        }
+        match (purpose, rejection) {
             _ if is_disk_limited => self.wait_for_disk_space(component, quota_bytes),
-            Purpose::Event => self.finish_event(component, lane, trap_policy, result),
-            Purpose::Start(plan) => self.finish_start(component, *plan, result),
-            Purpose::Migration(_) => self.finish_migration_step(component, result),
-            Purpose::RestoreHook => self.finish_restore_hook(component, result),
+            (Purpose::Event, None) => self.commit_event(component, lane, transaction),
+            (Purpose::Event, Some(rejection)) => {
+                self.fail_event(component, lane, transaction.get_version(), rejection)
+            }
+            (Purpose::Start(plan), rejection) => {
+                self.finish_start(component, *plan, rejection.map_or(Ok(transaction), Err))
+            }
+            (Purpose::Migration(_), rejection) => {
+                self.finish_migration_step(component, rejection.map_or(Ok(transaction), Err))
+            }
+            (Purpose::RestoreHook, rejection) => {
+                self.finish_restore_hook(component, rejection.map_or(Ok(transaction), Err))
+            }
         }
     }
 
@@ -266,91 +268,53 @@ impl Kernel {
             return self.park_delivery(component, delivery);
         }
         let ActiveDelivery { transaction, lane, .. } = delivery;
-        let trap_policy = transaction.get_version().manifest.on_trap;
         self.store.count_copy(transaction.get_staged_bytes());
-        self.finish_event(component, lane, trap_policy, Ok(transaction));
+        self.commit_event(component, lane, transaction);
     }
 
-    fn finish_event(
-        &mut self,
-        component: HolderId,
-        lane: Lane,
-        trap_policy: TrapPolicy,
-        result: Result<Transaction, Rejection<Identity>>,
-    ) {
-        if self.repeat_undecodable_notification(component, lane, result.as_ref().err()) {
-            return;
-        }
+    fn count_delivery(&mut self, component: HolderId, lane: Lane, has_failed: bool) {
         match self.store.peek_event(component, lane) {
             Event::Message(message) => {
                 self.statistics.message_count += 1;
                 self.statistics.retry_count += u64::from(message.retry.length > 0);
-                if let Some(reply) = message.reply.filter(|_| result.is_err()) {
+                if let Some(reply) = message.reply.filter(|_| has_failed) {
                     self.record_decider(component, reply);
                 }
             }
             _ => self.statistics.notification_count += 1,
         }
-        self.activity.record_delivery(component, result.is_err());
-        let rejection = match result {
-            Ok(transaction) => {
-                let event = self.pop_event(component, lane);
-                self.record_feeder(component, &event, &transaction);
-                if let Event::Notification { .. } = event {
-                    self.grant_retry_permit(&transaction);
-                }
-                if let Event::Message(message) = &event
-                    && let Some(promise) = transaction.one_way_result
-                {
-                    self.await_one_way_result(component, message, promise);
-                }
-                self.commit_transaction(transaction);
-                return self.release_event(component, event);
-            }
-            Err(rejection) => rejection,
-        };
-        if let Reason::Trapped { .. } = rejection.reason {
-            self.count_trap(component);
-            if trap_policy == TrapPolicy::Suspend {
-                self.store.get_component_mut(component).trapped_lane = Some(lane);
-                return self.suspend_after_trap(component, describe_reason(&rejection.reason));
-            }
-        }
-        self.reject_event(component, lane, rejection);
+        self.activity.record_delivery(component, has_failed);
     }
 
-    /// Returns whether the head of `lane` stays there, to be delivered once more without its value. A join is
-    /// not repeated, because it is unknown which of its values exceeded the limit.
-    fn repeat_undecodable_notification(
+    fn commit_event(&mut self, component: HolderId, lane: Lane, transaction: Transaction) {
+        self.count_delivery(component, lane, false);
+        let event = self.pop_event(component, lane);
+        self.record_feeder(component, &event, &transaction);
+        if let Event::Notification { .. } = event {
+            self.grant_retry_permit(&transaction);
+        }
+        if let Event::Message(message) = &event
+            && let Some(promise) = transaction.one_way_result
+        {
+            self.await_one_way_result(component, message, promise);
+        }
+        self.commit_transaction(transaction);
+        self.release_event(component, event);
+    }
+
+    /// The delivery of the head of `lane`, which ran as `version`, has been rolled back.
+    fn fail_event(
         &mut self,
         component: HolderId,
         lane: Lane,
-        rejection: Option<&Rejection<Identity>>,
-    ) -> bool {
-        let Event::Notification { watcher, .. } = *self.store.peek_event(component, lane) else {
-            return false;
-        };
-        let watchers = &mut self.executions.undecodable_watchers;
-        !watchers.remove(&(component, watcher))
-            && matches!(rejection, Some(Rejection { reason: Reason::InvalidArguments { message }, .. })
-                if message.starts_with(DECODING_LIMIT_PREFIX))
-            && self
-                .store
-                .get(WatcherKey(component, watcher))
-                .is_some_and(|row| row.subscriptions.len() == 1)
-            && watchers.insert((component, watcher))
-    }
-
-    pub(crate) fn count_trap(&mut self, component: HolderId) {
-        self.statistics.trap_count += 1;
-        let usage = self.store.get_usage_mut(component);
-        usage.trap_count += 1;
-        usage.incarnation_trap_count += 1;
-    }
-
-    pub(crate) fn suspend_after_trap(&mut self, component: HolderId, reason: String) {
-        let status = Status::Suspended { reason, is_caused_by_trap: true };
-        self.store.get_component_mut(component).status = status;
+        version: &Version,
+        rejection: Rejection<Identity>,
+    ) {
+        self.count_delivery(component, lane, true);
+        match rejection.reason {
+            Reason::Trapped { .. } => self.handle_trap(component, lane, version, rejection),
+            _ => self.reject_event(component, lane, rejection),
+        }
     }
 
     /// Consumes the head of `lane` without any effect of the guest. `rejection` has no counts.

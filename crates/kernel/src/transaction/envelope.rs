@@ -2,13 +2,12 @@
 
 use serde::Serialize;
 use vatwork_abi::{
-    Completion, Event, Failure, INVALID_RESULT_PREFIX, LocalName, Reason, Record, Rejection,
-    SchemaOwner, Value,
+    Completion, Event, Failure, LocalName, Reason, Record, Rejection, SchemaOwner, Value,
 };
 
 use super::{Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name};
 use crate::{
-    delivery::{Purpose, dead_letters::truncate_text, routing::create_failure},
+    delivery::{Purpose, dead_letters::truncate_text},
     identity::{Identity, Message, Sender, map_outcome, map_value},
     names::{get_lifetime, get_root_name},
     promises::{get_outcome_bytes, watchers::extend_retry_chain},
@@ -101,13 +100,11 @@ impl Scope<'_> {
         Ok(input)
     }
 
-    /// Translates a due watcher. Its outcomes must fit in `max_bytes`. With `is_undecodable`, the guest gets
-    /// `InvalidResult` instead of each value.
+    /// Translates a due watcher. Its outcomes must fit in `max_bytes`.
     pub fn import_notification(
         &mut self,
         name: LocalName,
         max_bytes: usize,
-        is_undecodable: bool,
     ) -> Result<Event, Reason<Identity>> {
         let watcher = self.store.get(WatcherKey(self.holder, name)).cloned();
         let watcher = watcher.expect("watcher is not cancelled");
@@ -120,10 +117,6 @@ impl Scope<'_> {
             let promise = self.store.get_promise(subscription.promise);
             self.transaction.retry = self.transaction.retry.max(extend_retry_chain(promise));
             let mut outcome = promise.outcome.clone().expect("watched promise is settled");
-            if is_undecodable && outcome.is_ok() {
-                let text = format!("{INVALID_RESULT_PREFIX}decoding the value exceeded a limit");
-                outcome = Err(create_failure(&text));
-            }
             total_bytes += get_outcome_bytes(&outcome);
             check_limit("joined_outcome_bytes", total_bytes, max_bytes)
                 .map_err(|message| Reason::Trapped { message })?;

@@ -1,11 +1,11 @@
 //! The constant tables that the macros build, and the manifest derived from them.
 
+pub use vatwork_abi::Durability;
 use vatwork_abi::{
-    Completion, KindSpec, LocalName, Manifest, MethodSpec, Outcome, RESTORE_HANDLER, Record,
-    SchemaOwner, Value,
+    Completion, EntryPoint, KindSpec, LocalName, Manifest, MethodSpec, Outcome, RESTORE_HANDLER,
+    Record, SchemaOwner, TrapPolicy, Value,
     layout::{DefaultRequest, HandlerInputLayout, Layouts, MethodLayout, RecordLayout, TypeIndex},
 };
-pub use vatwork_abi::{Durability, TrapPolicy};
 
 use super::host;
 pub use crate::schema::RecordType;
@@ -19,19 +19,23 @@ use crate::{
 };
 
 /// Defines the module's exports. The first type is the root object; list every other kind that the
-/// component creates after it. End with `; on_trap = suspend` to hold the queue after a trap.
+/// component creates after it.
 #[macro_export]
 macro_rules! component {
-    (@policy $(reject)?) => { $crate::private::TrapPolicy::Reject };
-    (@policy suspend) => { $crate::private::TrapPolicy::Suspend };
-    (@policy $other:ident) => { compile_error!("on_trap must be `reject` or `suspend`") };
-    ($root:ty $(, $(#[$condition:meta])* $kind:ty)* $(,)? $(; on_trap = $policy:ident)?) => {
+    ($($(#[$condition:meta])* $kind:ty),+ $(,)?; on_trap = $policy:ident) => {
+        compile_error!(
+            "`on_trap` is replaced by `#[must_complete]`. Put that on each method and handler whose \
+             trap must suspend the component, such as every step after a commit point, or write \
+             `#[object(must_complete)]` for all of a kind. Then remove `on_trap`. Any other trap \
+             rejects its call or leaves a dead letter."
+        );
+    };
+    ($root:ty $(, $(#[$condition:meta])* $kind:ty)* $(,)?) => {
         #[allow(unsafe_code)]
         const _: () = {
             static COMPONENT: $crate::private::Component = $crate::private::Component {
                 name: env!("CARGO_PKG_NAME"),
                 version: env!("CARGO_PKG_VERSION"),
-                on_trap: $crate::component!(@policy $($policy)?),
                 start: $crate::private::start_root::<$root>,
                 kinds: &[
                     <$root as $crate::Object>::KIND,
@@ -54,11 +58,6 @@ macro_rules! component {
                 COMPONENT.run_delivery(input_length)
             }
 
-            #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
-            extern "C" fn vatwork_is_decoding_arguments() -> u32 {
-                $crate::private::is_decoding_arguments().into()
-            }
-
             // This is compiled with the component's own `overflow-checks`.
             #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
             extern "C" fn vatwork_check_overflow() {
@@ -71,7 +70,7 @@ macro_rules! component {
 
             // Marks the component as used on the host, where nothing is exported.
             let _ = (vatwork_describe, vatwork_describe_defaults, vatwork_deliver);
-            let _ = (vatwork_is_decoding_arguments, vatwork_check_overflow, vatwork_needs_build_checks);
+            let _ = (vatwork_check_overflow, vatwork_needs_build_checks);
         };
     };
 }
@@ -82,7 +81,6 @@ pub type DeliveryResult<T> = std::result::Result<T, Completion>;
 pub struct Component {
     pub name: &'static str,
     pub version: &'static str,
-    pub on_trap: TrapPolicy,
     pub start: fn(&Value) -> DeliveryResult<()>,
     /// The root kind is first.
     pub kinds: &'static [Kind],
@@ -99,6 +97,7 @@ pub struct Kind {
 pub struct MethodEntry {
     pub name: &'static str,
     pub is_idempotent: bool,
+    pub must_complete: bool,
     pub describe_parameters: DescribeFields,
     pub describe_result: fn(&mut SchemaCollector) -> String,
     pub parameters_layout: DescribeLayout,
@@ -112,6 +111,7 @@ pub struct HandlerEntry {
     pub context: RecordType,
     pub describe_outcomes: DescribeLayout,
     pub has_receiver: bool,
+    pub must_complete: bool,
     pub invoke: fn(&Record, Vec<Outcome>) -> Result<()>,
 }
 
@@ -123,6 +123,7 @@ impl HandlerEntry {
             context: RecordType::of::<()>(),
             describe_outcomes: <()>::describe_outcomes,
             has_receiver: true,
+            must_complete: false,
             invoke,
         }
     }
@@ -203,7 +204,7 @@ impl Component {
             name: self.name.into(),
             version: self.version.into(),
             root_kind: self.kinds[0].name.into(),
-            on_trap: self.on_trap,
+            on_trap: self.build_trap_policy(),
             kinds: self.kinds.iter().map(|kind| kind.describe(collector)).collect(),
             handlers: self
                 .iter_handlers()
@@ -212,6 +213,25 @@ impl Component {
             entry_schemas: collector.get_entry_schemas(),
             layouts: None,
         }
+    }
+
+    /// The SDK's own handlers can continue any step, so they must complete if one of the author's must.
+    fn build_trap_policy(&self) -> TrapPolicy {
+        let mut entry_points = Vec::new();
+        for kind in self.kinds {
+            for method in kind.methods.iter().filter(|method| method.must_complete) {
+                let (kind, name) = (kind.name.into(), method.name.into());
+                entry_points.push(EntryPoint::Method { kind, name });
+            }
+        }
+        let mut own_handlers = self.kinds.iter().flat_map(|kind| kind.handlers);
+        if entry_points.is_empty() && !own_handlers.any(|handler| handler.must_complete) {
+            return TrapPolicy::Reject;
+        }
+        for handler in self.iter_handlers().filter(|handler| handler.must_complete) {
+            entry_points.push(EntryPoint::Handler(handler.name.into()));
+        }
+        TrapPolicy::SuspendIn(entry_points)
     }
 
     /// Like `#[on_upgrade]`, `#[on_restore]` applies only where its kind is the root.

@@ -1,7 +1,5 @@
 //! Routes a delivery to the author's code.
 
-use std::cell::Cell;
-
 use serde::{Serialize, de::DeserializeOwned};
 use vatwork_abi::{
     Completion, Delivery, Event, LocalName, Record, Value,
@@ -61,34 +59,8 @@ impl Component {
     }
 }
 
-thread_local! {
-    static IS_DECODING_ARGUMENTS: Cell<bool> = const { Cell::new(false) };
-}
-
-/// The engine asks this after a trap. Arguments that exhaust the fuel, memory or stack are the caller's
-/// fault, so they get `InvalidArguments` and cannot suspend the component.
-pub fn is_decoding_arguments() -> bool {
-    IS_DECODING_ARGUMENTS.get()
-}
-
-pub(super) fn end_argument_decoding() {
-    IS_DECODING_ARGUMENTS.set(false);
-}
-
-/// Runs `decode` on a watched promise's value. If that exceeds a limit, the kernel repeats the delivery
-/// with `InvalidResult`.
-pub(crate) fn decode_untrusted_value<T>(decode: impl FnOnce() -> T) -> T {
-    IS_DECODING_ARGUMENTS.set(true);
-    let value = decode();
-    end_argument_decoding();
-    value
-}
-
 pub fn decode_arguments<T: Serialize + DeserializeOwned>(arguments: &Value) -> DeliveryResult<T> {
-    IS_DECODING_ARGUMENTS.set(true);
-    // After an error the flag stays set, because reporting it can exceed a limit too.
     codec::decode_arguments(arguments)
-        .inspect(|_| end_argument_decoding())
         .map_err(|error| Completion::InvalidArguments { message: error.to_string() })
 }
 
@@ -102,7 +74,6 @@ pub fn run_method<T: Object, R: MethodResult>(
     access: Access,
     method: impl FnOnce(&mut T) -> R,
 ) -> DeliveryResult<Value> {
-    host::mark_decoded_arguments();
     Ok(access_record(object, record, access, method).into_value()?)
 }
 

@@ -47,7 +47,7 @@ impl Counter {
     fn create_second() -> Self { Self } // error: at most one #[init]
 }
 
-#[object(durable)] // error: expected `transient` or `name`
+#[object(durable)] // error: expected `transient`, `must_complete` or `name`
 impl Counter {}
 
 #[interface]
@@ -62,5 +62,26 @@ struct LacksVersion;
 enum KeyWithFields { // error: an enum without fields
     Variant(u8),
 }
+
+#[object]
+impl Counter {
+    #[must_complete] // error: applies only to a `pub` method
+    fn is_no_entry_point(&self) {}
+}
+
+#[object]
+impl Counter {
+    #[on_upgrade]
+    #[must_complete] // error: applies only to a `pub` method
+    fn finish_upgrade(&self) {}
+}
+
+#[interface]
+trait Payee {
+    #[must_complete]
+    fn credit(&self); // error: applies only to a `pub` method
+}
+
+component!(Counter; on_trap = suspend); // error: `on_trap` is replaced by `#[must_complete]`
 
 fn main() {}

@@ -5,7 +5,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{
     Completion, Durability, Event, Failure, LocalName, LogLevel, NameKind, Reason, Record,
-    ReplyMode, Syscall, SyscallResult, TrapPolicy, Value,
+    ReplyMode, Syscall, SyscallResult, Value,
 };
 use vatwork_checker::{Actor, Name, Version};
 use vatwork_native_engine::{Guest, GuestResult, Interrupt};
@@ -112,8 +112,7 @@ impl Program<'_, '_> {
         };
         let step = Step::from_value(input);
         self.run_step(step, &input.slots)?;
-        let may_suspend =
-            self.version.on_trap == TrapPolicy::Suspend && !matches!(event, Event::Start { .. });
+        let may_suspend = self.version.suspends_on_trap && !matches!(event, Event::Start { .. });
         self.choose_completion(step, &input.slots, may_suspend)
     }
 

@@ -27,16 +27,11 @@ pub(super) struct ModuleVersion {
     pub index: u32,
     pub schema_version: u32,
     pub oldest_schema_version: u32,
-    pub on_trap: TrapPolicy,
+    pub suspends_on_trap: bool,
 }
 
-const VERSIONS: [(u32, u32, TrapPolicy); 5] = [
-    (1, 1, TrapPolicy::Reject),
-    (1, 2, TrapPolicy::Reject),
-    (1, 2, TrapPolicy::Reject),
-    (1, 2, TrapPolicy::Suspend),
-    (2, 3, TrapPolicy::Reject),
-];
+const VERSIONS: [(u32, u32, bool); 5] =
+    [(1, 1, false), (1, 2, false), (1, 2, false), (1, 2, true), (2, 3, false)];
 
 /// What the guests of all nodes share.
 pub struct Modules {
@@ -54,7 +49,8 @@ fn register_version(
     version: ModuleVersion,
 ) -> ModuleHash {
     let mut manifest = create_manifest(&[STEP], &[STEP], version.schema_version);
-    manifest.on_trap = version.on_trap;
+    manifest.on_trap =
+        if version.suspends_on_trap { TrapPolicy::Suspend } else { TrapPolicy::Reject };
     let kinds = manifest.kinds.iter_mut().map(|kind| &mut kind.schema);
     for schema in kinds.chain(&mut manifest.handlers).chain(&mut manifest.entry_schemas) {
         schema.oldest_version = version.oldest_schema_version;
@@ -68,12 +64,17 @@ impl Modules {
     pub fn new(seed: u64, config: ProgramConfig) -> Rc<Self> {
         Rc::new_cyclic(|modules| {
             let (engine, mut hashes) = (NativeEngine::default(), Vec::new());
-            for (index, (oldest_schema_version, schema_version, on_trap)) in (0..).zip(VERSIONS) {
+            for (index, (oldest_schema_version, schema_version, suspends_on_trap)) in
+                (0..).zip(VERSIONS)
+            {
                 // A component that the quota has suspended would never drain its queue.
-                let on_trap =
-                    if config.storage_quota_bytes.is_some() { TrapPolicy::Reject } else { on_trap };
-                let version =
-                    ModuleVersion { index, schema_version, oldest_schema_version, on_trap };
+                let suspends_on_trap = suspends_on_trap && config.storage_quota_bytes.is_none();
+                let version = ModuleVersion {
+                    index,
+                    schema_version,
+                    oldest_schema_version,
+                    suspends_on_trap,
+                };
                 if index as usize + 1 == VERSIONS.len() {
                     engine.min_module_bytes.set(config.last_module_bytes);
                 }

@@ -4,5 +4,6 @@
 mod arguments;
 mod compiler;
 mod history;
+mod must_complete;
 mod scenarios;
 mod slow_starts;

@@ -1,0 +1,69 @@
+//! What follows a trap. The entry point alone decides whether it suspends the component, because the kernel cannot
+//! tell whether the code, the state or the input caused it. See `journal/design/must-complete.md`.
+
+use vatwork_abi::{EntryPoint, Rejection};
+
+use super::dead_letters::describe_reason;
+use crate::{
+    Kernel,
+    identity::{HolderId, Identity},
+    storage::{
+        rows::{Event, Lane, Referent, Status},
+        schema::EntryKey,
+    },
+    transaction::{Version, get_schema_name},
+};
+
+impl Kernel {
+    /// Holds or rejects the head of `lane`, whose delivery as `version` has trapped with `rejection`.
+    pub(super) fn handle_trap(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        version: &Version,
+        rejection: Rejection<Identity>,
+    ) {
+        self.count_trap(component);
+        let entry_point = self.get_entry_point(component, lane, version);
+        if version.manifest.on_trap.must_complete(&entry_point) {
+            self.store.get_component_mut(component).trapped_lane = Some(lane);
+            self.suspend_after_trap(component, describe_reason(&rejection.reason));
+        } else {
+            self.reject_event(component, lane, rejection);
+        }
+    }
+
+    fn get_entry_point(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        version: &Version,
+    ) -> EntryPoint {
+        let get_name = |schema| get_schema_name(&version.schemas, schema).to_owned();
+        if let Event::Notification { watcher, .. } = *self.store.peek_event(component, lane) {
+            return EntryPoint::Handler(get_name(self.get_watcher_mut(component, watcher).handler));
+        }
+        let message = self.store.peek_message(component, lane);
+        let (Identity::Object(target), name) = (message.target, message.method.clone()) else {
+            unreachable!("a delivered message is to an object");
+        };
+        match self.store.get(EntryKey(component, target.name)).map(|entry| &entry.referent) {
+            Some(Referent::Object(object)) => {
+                EntryPoint::Method { kind: get_name(object.kind), name }
+            }
+            _ => unreachable!("a message keeps its target alive"),
+        }
+    }
+
+    pub(crate) fn count_trap(&mut self, component: HolderId) {
+        self.statistics.trap_count += 1;
+        let usage = self.store.get_usage_mut(component);
+        usage.trap_count += 1;
+        usage.incarnation_trap_count += 1;
+    }
+
+    pub(crate) fn suspend_after_trap(&mut self, component: HolderId, reason: String) {
+        let status = Status::Suspended { reason, is_caused_by_trap: true };
+        self.store.get_component_mut(component).status = status;
+    }
+}
