@@ -101,6 +101,8 @@ class Cluster:
         shutil.copytree(self.get_node_directory(node), self.directory / f"original-{node}")
 
     async def add_node(self) -> int:
+        status = await self.get_status()
+        has_one_node = status is not None and len(status["nodes"]) == 1
         node = self.highest_node = self.highest_node + 1
         await self._run_init("--add", self.get_host(node))
         self._save_original(node)
@@ -109,6 +111,9 @@ class Cluster:
         # `cluster init --add` leaves the founders as the only endpoints of client.toml.
         endpoint = f'"{self.get_host(node)}:{CLIENT_PORT}", '
         self.config_path.write_text(self.config_path.read_text().replace("endpoints = [", f"endpoints = [{endpoint}"))
+        if has_one_node:
+            await self.query_json("cluster", "grow")
+            self.token = tomllib.loads(self.config_path.read_text())["token"]
         return node
 
     def get_host(self, node: int) -> str:

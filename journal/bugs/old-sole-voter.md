@@ -13,11 +13,31 @@ that map has arrived. Every node records added nodes outside its store. A file t
 
 **Cost.** A restarted sole voter waits while any other node is down, until that node is removed or an operator vouches. That includes the survivor of a forced recovery, until its group has grown. A one-node cluster that moves to another disk needs `vouch` once.
 
-**Not fixable.** A block-level image of a one-node cluster, started after the growth with no reachable peer, reads the same bytes and receives the same packets as that cluster after a power failure.
-Any rule that stops the first makes every restart of a one-node cluster wait for an operator. The node stops at the first packet of a real peer. `known/old_sole_voter_leads --block-image` shows it.
+## The block-level image
+
+**The node cannot know.** A block-level image of a one-node cluster, started after the growth with no reachable peer, reads the same bytes and receives the same packets as that cluster after a power failure.
+Any rule that stops the first makes every restart of a one-node cluster wait for an operator. The node stops at the first packet of a real peer.
 
 A second model checked this argument by reading, and agrees. The growth can only be learned from the disk, which the image replaces; from the network, which is silent;
 or from the configuration, which is `seeds`. The age of the image or a new boot of the machine also follow a power failure. A device's or machine's identity would detect an image on other hardware, but not one that is restored in place.
 
-**Tests.** `isolated_disk_from_before_a_higher_replica_count_does_not_lead` and `isolated_copy_of_a_sole_founder_without_seeds_does_not_lead` in `crates/host/tests/cluster/replica_count.rs`;
+**So the clients must differ.** Only a credential that was issued after the growth separates the two histories for every client, `curl` included.
+
+| Option | Verdict |
+|---|---|
+| Revoke every token when the second node starts | A machine that boots would lock out every client and the operator. |
+| Let nodes join, and place no replica until the old tokens have been rotated | No downtime, but each token needs a mark, and a cluster of three nodes would look replicated while it is not. |
+| `cluster init --add` revokes | It runs offline, often long before the machine exists. |
+| One commit revokes the tokens and creates the new one | An image from between that commit and the storing of the map would lead alone, and accept the new token. |
+| **`cluster grow`: one commit adds the waiting node and revokes every token; a later one, authorized by the node's key, creates the next** | Built. It reuses the token renewal of `cluster recover`, and changes nothing while no node waits. |
+
+The rule depends on the map, not on the founders: the sole survivor of a forced recovery is in the same position, so its replacements need the command too.
+`fork.rs` stays, because the image still leads and appends entries, which must never reach the real groups.
+
+**What remains.** A client that keeps a revoked token, and reaches only the image, is served by it. A cluster that grew under an earlier release shares its old tokens with such images until
+an operator rotates them. Revoking them at the upgrade would stop all traffic, and the image usually holds the old binary, which no rule of ours can change.
+
+## Tests
+
+`image_from_any_time_of_the_growth_does_not_serve_a_token_of_the_grown_cluster`, `isolated_disk_from_before_a_higher_replica_count_does_not_lead` and `isolated_copy_of_a_sole_founder_without_seeds_does_not_lead` in `crates/host/tests/cluster/replica_count.rs`;
 `known/old_sole_voter_leads`, `known/old_sole_voter_replaces_majority` and `known/removed_node_blocks_sole_voter`.

@@ -56,8 +56,8 @@ about 140,000 states for one recovery, 8,000 for a revocation and 6,000 for conc
 - **No new cluster ID.** An ID in each packet would need a rule by which a wiped or restored node may adopt its successor. The set of removed nodes already separates two clusters: each side refuses the other's
   nodes, and any map that lacks one of its removals. Plans merge by union, so a command whose participant has died needs no cancellation.
 - **Every token is revoked with the control group.** 0.3 repeated lost revocations from any node that had them, which missed those that only lost nodes had.
-- **Growth from one node revokes nothing.** A block-level image of the first node is a lease quorum of its own, and only new tokens would keep clients from it. But a node joins unattended, so
-  the second node's start would lock out every client and the operator. `fork.rs` and `known/old_sole_voter_leads --block-image` therefore remain.
+- **Growth from one node at first revoked nothing,** because a node joins unattended, and its start would have locked out every client. That join is [now an operator's command](../bugs/old-sole-voter.md#the-block-level-image).
+- **A restarted sole voter of the control group counts as lost quorum if it waits for a lost node.** Other sole voters stop waiting at the removal, but this one would have to commit it.
 - **Late comparisons of channels are gone.** The recovered map is the newest of all remaining nodes, and a shard that it does not list never runs again.
 - **A wrong guess: every node that the recovered map lacks can be refused.** The simulator starts replacement machines before it recovers, as an operator would. They had the old map, and were told that they had been removed.
   Such a node may now join, and nothing else of it is accepted until it has the new map.

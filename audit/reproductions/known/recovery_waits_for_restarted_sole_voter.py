@@ -1,9 +1,4 @@
-# test: fail
-# known issue: Hangs and crashes
-# trigger: The control group has one voter, as with one replica or after a `force-recover` under 0.3. That node restarts
-#   while another node is lost, and the operator runs `cluster recover --lost-nodes`.
-# effect: The plan omits the control group, which waits for the lost node. The command times out, and nothing serves.
-# avoid: Run `cluster vouch` for the restarted node first.
+# test: pass
 """`cluster recover` must finish although the control group's only voter has restarted and waits for the lost node.
 
 In the control that voter does not restart. With `--vouch` the operator vouches for it before the recovery.

@@ -74,6 +74,7 @@ async def run_scenario() -> str:
             cluster.start_node(1)
             await require_healthy(cluster)
         await cluster.query_json("cluster", "set-replicas", 3)
+        first_config, first_token = cluster.config_path.read_text(), cluster.token
         await cluster.add_node()
         await cluster.add_node()
 
@@ -96,10 +97,13 @@ async def run_scenario() -> str:
 
         config_path = cluster.directory / "first-node.toml"
         endpoints = f'endpoints = ["{cluster.get_host(1)}:{CLIENT_PORT}"]'
-        config_path.write_text(re.sub(r"endpoints = \[[^\]]*\]", endpoints, cluster.config_path.read_text()))
+        config_path.write_text(re.sub(r"endpoints = \[[^\]]*\]", endpoints, first_config))
         result = await cluster.run_command("deploy", "counter", COUNTER_MODULE, "--config", config_path, "--timeout", 5)
         log_event(f"deploy of the existing name at node=1: {result}")
+        # The copy knows only the token from before the growth.
+        token, cluster.token = cluster.token, first_token
         answer = await http.send_once("components/counter/call/increment", {"amount": 100}, None, 3, 1)
+        cluster.token = token
         cluster.block_directions([])
         await asyncio.sleep(3)
         total = await http.send_once("components/counter/call/get", {}, None, 10, 2)

@@ -18,6 +18,7 @@ async def run_scenario() -> str:
         )
         if IS_CONTROL:
             cluster.start_node(2)
+            await cluster.query_json("cluster", "grow")
 
             async def drain_node() -> bool:
                 return (await cluster.run_command("cluster", "drain", 2)).exit_code == 0

@@ -93,8 +93,9 @@ impl Survey {
     /// presence of a leader, this does not change during an election, so it can decide a recovery.
     fn has_quorum(&self, map: &ClusterMap, shard: ShardId, lost_nodes: &BTreeSet<NodeId>) -> bool {
         let is_intact = |log: &ReplicaLog| {
-            // A sole voter stops waiting for a node once that is removed.
-            let is_blocked = log.voters.len() > 1 && !log.awaited_nodes.is_disjoint(lost_nodes);
+            // A sole voter stops waiting for a node once the control group has removed that.
+            let is_blocked = (log.voters.len() > 1 || shard == ShardId::CONTROL)
+                && !log.awaited_nodes.is_disjoint(lost_nodes);
             !log.is_incomplete
                 && !is_blocked
                 && !log.voters.is_empty()

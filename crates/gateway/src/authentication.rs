@@ -95,12 +95,13 @@ impl Caller {
     }
 }
 
-/// What the holder of a node's private key can request: a token, and a forced recovery.
+/// What the holder of a node's private key can request: a token, and whatever revokes all tokens.
 fn is_recovery(request: &ControlRequest) -> bool {
     match request {
         ControlRequest::PutToken { .. }
         | ControlRequest::AllocateSequence
         | ControlRequest::GetClusterMap
+        | ControlRequest::AdmitSecondNode
         | ControlRequest::PreviewRecovery { .. }
         | ControlRequest::StartRecovery { .. } => true,
         ControlRequest::Sequenced { request, .. } => {

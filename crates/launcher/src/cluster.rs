@@ -17,8 +17,9 @@ use vatwork_node::{count_available_cores, raise_file_limit};
 use vatwork_types::NodeId;
 
 use crate::{
-    ClusterDirectory, ClusterShape, NodeSpecification, local_addresses::AddressAllocator,
-    node_process::NodeProcess, proxy::PartitionProxies, readiness::ReadinessProbe,
+    AdmissionRequired, ClusterDirectory, ClusterShape, NodeSpecification,
+    local_addresses::AddressAllocator, node_process::NodeProcess, proxy::PartitionProxies,
+    readiness::ReadinessProbe,
 };
 
 const MAX_NODE_COUNT: u32 = 2_000;
@@ -183,6 +184,9 @@ impl LocalCluster {
                     }
                 }
                 let Err(cause) = probe.check_node(&client_address) else { break };
+                if cause.is::<AdmissionRequired>() {
+                    return Err(cause);
+                }
                 ensure!(
                     start_time.elapsed() < READINESS_TIMEOUT,
                     "node={node} is not ready after timeout={READINESS_TIMEOUT:?}: {cause}; {}",
@@ -223,7 +227,7 @@ impl LocalCluster {
         self.start_node(node)
     }
 
-    /// Creates and starts a node, which joins the cluster by itself.
+    /// Creates and starts a node, which joins a cluster of several nodes by itself.
     pub fn add_node(&self) -> Result<NodeId> {
         let nodes = self.specify_new_nodes(1)?;
         self.directory.add_nodes(&nodes)?;

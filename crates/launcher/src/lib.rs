@@ -15,3 +15,4 @@ mod rotation;
 pub use cluster::{ClusterOptions, LocalCluster};
 pub use disk::SavedDisk;
 pub use provisioning::{ClusterDirectory, ClusterShape, NodeSpecification};
+pub use readiness::AdmissionRequired;

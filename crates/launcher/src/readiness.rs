@@ -7,12 +7,18 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use rustls::{ClientConnection, StreamOwned};
 use vatwork_api::{ClientConfig, TLS_SERVER_NAME};
 use vatwork_node::create_client_tls_config;
+use vatwork_types::cluster_map::ADMISSION_WAIT_MESSAGE;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The error of a wait for a node that only an operator can let join.
+#[derive(Debug, thiserror::Error)]
+#[error("{ADMISSION_WAIT_MESSAGE}")]
+pub struct AdmissionRequired;
 
 pub(crate) struct ReadinessProbe {
     tls_config: Arc<rustls::ClientConfig>,
@@ -22,7 +28,8 @@ pub(crate) struct ReadinessProbe {
 impl ReadinessProbe {
     pub(crate) fn new(config: &ClientConfig) -> Result<Self> {
         let request = format!(
-            "GET /readyz HTTP/1.1\r\nHost: {TLS_SERVER_NAME}\r\nAuthorization: Bearer {}\r\n\r\n",
+            "GET /readyz HTTP/1.1\r\nHost: {TLS_SERVER_NAME}\r\nAuthorization: Bearer {}\r\n\
+             Connection: close\r\n\r\n",
             config.token
         );
         Ok(Self { tls_config: create_client_tls_config(&config.ca_certificate)?, request })
@@ -39,7 +46,16 @@ impl ReadinessProbe {
         stream.write_all(self.request.as_bytes())?;
         let mut status_line = [0; "HTTP/1.1 200".len()];
         stream.read_exact(&mut status_line)?;
-        ensure!(status_line.ends_with(b"200"), "/readyz returned {}", status_line.escape_ascii());
-        Ok(())
+        if status_line.ends_with(b"200") {
+            return Ok(());
+        }
+        // An error leaves the bytes that were read before it.
+        let mut response = Vec::new();
+        let _ = stream.read_to_end(&mut response);
+        ensure!(
+            !String::from_utf8_lossy(&response).contains(ADMISSION_WAIT_MESSAGE),
+            AdmissionRequired
+        );
+        bail!("/readyz returned {}", status_line.escape_ascii())
     }
 }

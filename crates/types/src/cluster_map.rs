@@ -9,6 +9,9 @@ use crate::{ClientId, NodeId, ShardId, TokenId, format::ClusterFormat, recovery:
 /// Added to the map's version by a forced recovery of the control group. It exceeds all other steps
 /// that the remaining nodes have missed.
 pub const RECOVERY_VERSION_STEP: u64 = 1 << 40;
+/// Why a node that has reached its cluster is not a member.
+pub const ADMISSION_WAIT_MESSAGE: &str = "the cluster has one node, and admits a second only \
+    through `vatwork cluster grow`, which revokes every token";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -63,6 +66,11 @@ impl ClusterMap {
     /// Whether no replica of `shard` may vote, lead or append, because its logs are being compared.
     pub fn is_frozen(&self, shard: ShardId) -> bool {
         self.pending_recoveries.get(&shard).is_some_and(|recovery| recovery.survivor.is_none())
+    }
+
+    /// Whether `node` can join only through [`crate::control::ControlRequest::AdmitSecondNode`].
+    pub fn must_wait_for_admission(&self, node: NodeId) -> bool {
+        self.nodes.len() == 1 && !self.nodes.contains_key(&node)
     }
 
     /// Whether a majority of the last reported membership of `placement` is up.

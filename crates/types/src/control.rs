@@ -172,6 +172,9 @@ pub enum ControlRequest {
     },
     /// Only nodes send this, for a `StartRecovery`.
     RemoveLostNodes(NodeRemoval),
+    /// Lets a waiting node join a cluster of one node, and revokes every token in the same commit. A
+    /// `Conflict` if no node waits. Does nothing in a larger cluster, which nodes join by themselves.
+    AdmitSecondNode,
 }
 
 /// A part of the cluster map that a later request can change back, or whose change can be refused

@@ -57,7 +57,11 @@ fn single_node_warns_until_added_nodes_hold_its_replicas() {
     cluster.run(r#"call counter increment {"amount":3}"#);
     cluster.run("cluster add-shard");
     assert_contains(&read_status(&cluster), "4 shards have fewer replicas than replica_count=3");
+    cluster.assert_failure("cluster grow --timeout 1", "no node waits to join");
+    let token = cluster.run_json("token create viewer --viewer")["id"].to_string();
     (0..2).for_each(|_| _ = cluster.nodes.add_node().unwrap());
+    assert_eq!(cluster.run_json("cluster grow")["other_revoked_tokens"], json!({token: "viewer"}));
+    assert_eq!(cluster.run_json("cluster grow")["other_revoked_tokens"], json!({}));
     let has_replicas = |count: usize| {
         let report = cluster.run_json("cluster status");
         let mut shards = report["shards"].as_array().unwrap().iter();
@@ -79,9 +83,12 @@ fn sole_founder_on_a_store_from_before_the_growth_waits_without_configured_seeds
     let (cluster, founder) = (TestCluster::start(1), NodeId(1));
     cluster.run("deploy counter counter_v1.wasm");
     let config_path = cluster.nodes.get_node_directory(founder).join("node.toml");
+    let client_path = cluster.nodes.get_client_config_path();
+    let old_client_config = fs::read(&client_path).unwrap();
     let (old_config, old_disk) =
         (fs::read(&config_path).unwrap(), cluster.nodes.save_disk(founder).unwrap());
     (0..2).for_each(|_| _ = cluster.nodes.add_node().unwrap());
+    cluster.run("cluster grow");
     wait_until(|| {
         cluster.run_json("cluster status")["warnings"] == json!([])
             && read_status(&cluster).contains("healthy: 3 of 3")
@@ -92,7 +99,10 @@ fn sole_founder_on_a_store_from_before_the_growth_waits_without_configured_seeds
     cluster.nodes.roll_back_disk(&old_disk).unwrap();
     fs::write(config_path, old_config).unwrap();
     cluster.nodes.start_node(founder).unwrap();
+    let client_config = fs::read(&client_path).unwrap();
+    fs::write(&client_path, old_client_config).unwrap();
     cluster.assert_failure("call counter get --timeout 4", "no answer");
+    fs::write(&client_path, client_config).unwrap();
     cluster.nodes.start_all_nodes().unwrap();
     assert_eq!(cluster.run("call counter get"), "3");
 }

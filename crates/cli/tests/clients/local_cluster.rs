@@ -93,6 +93,17 @@ fn cluster_up_restarts_only_stopped_nodes_and_keeps_their_data() {
     assert!(cluster.get_pid(NodeId(4)).is_some());
 }
 
+#[test]
+fn cluster_up_grows_a_one_node_cluster_and_renews_its_token() {
+    let workspace = Workspace::new();
+    workspace.expect_success("cluster up --nodes 1 --data-dir data");
+    let first_tokens = workspace.expect_success("token list --json");
+    workspace.expect_success("cluster up --nodes 3 --data-dir data");
+    let tokens: Vec<serde_json::Value> =
+        serde_json::from_str(&workspace.expect_success("token list --json")).unwrap();
+    assert!(matches!(&tokens[..], [token] if !first_tokens.contains(&token["id"].to_string())));
+}
+
 /// A paused process stands for one that has been killed and still holds its lock.
 #[test]
 fn cluster_up_restarts_a_node_that_was_still_exiting_when_the_command_began() {

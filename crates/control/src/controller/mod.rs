@@ -3,6 +3,7 @@
 mod administration;
 mod audit;
 mod cluster_version;
+mod growth;
 mod names;
 mod recovery;
 mod registry;
@@ -64,6 +65,8 @@ pub struct Controller {
     outputs: Vec<Output>,
     /// The latest report of each node since the last planning step.
     reports: BTreeMap<NodeId, NodeReport>,
+    /// The latest report of a node that waits for `AdmitSecondNode`.
+    waiting_node: Option<NodeReport>,
     /// `AddShard` requests whose shard has no leader yet.
     shard_waiters: BTreeMap<ReplyAddress, ShardId>,
     health: NodeHealth,
@@ -126,6 +129,7 @@ impl Controller {
             applied_batch_number: 0,
             outputs: Vec::new(),
             reports: BTreeMap::new(),
+            waiting_node: None,
             shard_waiters: BTreeMap::new(),
             health,
             links: LinkHealth::default(),
@@ -168,18 +172,19 @@ impl Controller {
     }
 
     pub fn handle_report(&mut self, now: MonotonicTime, mut report: NodeReport) {
-        if !self.map.removed_nodes.contains(&report.node) {
-            if !report.delivery_rates.is_empty() {
-                // A stall lowers a shard's rate, but gives its node no capacity for more replicas.
-                for (shard, rate) in mem::take(&mut report.delivery_rates) {
-                    let highest_rate = self.collected_rates.entry(shard).or_default();
-                    *highest_rate = rate.max(*highest_rate);
-                }
-                self.rate_deadline.get_or_insert(now + RATE_COLLECTION_DURATION);
-            }
-            self.reports.insert(report.node, report);
-            self.needs_planning = true;
+        if self.map.removed_nodes.contains(&report.node) {
+            return;
         }
+        if !report.delivery_rates.is_empty() {
+            // A stall lowers a shard's rate, but gives its node no capacity for more replicas.
+            for (shard, rate) in mem::take(&mut report.delivery_rates) {
+                let highest_rate = self.collected_rates.entry(shard).or_default();
+                *highest_rate = rate.max(*highest_rate);
+            }
+            self.rate_deadline.get_or_insert(now + RATE_COLLECTION_DURATION);
+        }
+        self.reports.insert(report.node, report);
+        self.needs_planning = true;
     }
 
     /// The nodes whose liveness the host must monitor for the controller.
@@ -280,6 +285,7 @@ impl Controller {
                 return self.execute_request(context, *request);
             }
             ControlRequest::RemoveLostNodes(removal) => self.begin_recovery(context, removal)?,
+            ControlRequest::AdmitSecondNode => self.admit_second_node(context)?,
             ControlRequest::GetClusterMap
             | ControlRequest::VouchForDisk { .. }
             | ControlRequest::PreviewRecovery { .. }
@@ -363,7 +369,10 @@ impl LeaderStateMachine for Controller {
             return SliceReport::default();
         }
         for report in mem::take(&mut self.reports).into_values() {
-            self.apply_report(now, report);
+            match self.map.must_wait_for_admission(report.node) {
+                true => self.waiting_node = Some(report),
+                false => self.apply_report(now, report),
+            }
         }
         self.needs_planning = self.update_placements(now);
         self.raise_version();

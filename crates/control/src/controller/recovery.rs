@@ -58,9 +58,7 @@ impl Controller {
         pending_shards.into_iter().for_each(|shard| self.freeze_shard(shard, BTreeSet::new()));
         self.remove_lost_nodes(context, &plan.lost_nodes);
         self.list_survivor(ShardId::CONTROL, node);
-        for token in Vec::from_iter(self.map.tokens.keys().copied()) {
-            self.remove_token(context, token);
-        }
+        self.remove_all_tokens(context);
     }
 
     pub(super) fn begin_recovery(

@@ -71,7 +71,13 @@ impl Controller {
         Ok(())
     }
 
-    pub(super) fn remove_token(&mut self, context: RequestContext, token: TokenId) {
+    pub(super) fn remove_all_tokens(&mut self, context: RequestContext) {
+        for token in Vec::from_iter(self.map.tokens.keys().copied()) {
+            self.remove_token(context, token);
+        }
+    }
+
+    fn remove_token(&mut self, context: RequestContext, token: TokenId) {
         self.record_map_change(context, format!("revoke token={token}"));
         let client = self.map.get_client_id(token);
         self.map.tokens.remove(&token);

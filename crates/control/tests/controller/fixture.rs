@@ -119,6 +119,12 @@ impl Fixture {
         self.controller.handle_report(self.now.monotonic, report);
     }
 
+    pub fn admit_second_node(&mut self, domain: u32) {
+        self.send_report(NodeId(2), |report| report.descriptor = create_descriptor(domain));
+        self.run_for(STEP_DURATION);
+        assert_eq!(self.execute_request(ControlRequest::AdmitSecondNode), Response::Done);
+    }
+
     pub fn report_unreachable(&mut self, node: NodeId, is_reachable_from_leader: bool) {
         self.controller.set_peer_reachability(node, is_reachable_from_leader);
         self.send_report(NodeId(1), |report| report.unreachable_peers.extend([node]));

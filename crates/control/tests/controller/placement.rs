@@ -86,7 +86,8 @@ fn replica_count_outside_its_range_is_refused() {
 fn groups_grow_as_nodes_join_and_shrink_across_failure_domains() {
     let mut fixture = Fixture::new(create_bootstrap([0], 4));
     assert_eq!(fixture.map.count_under_replicated_shards(), 5);
-    for (node, domain) in [(2, 1), (3, 2), (4, 2), (5, 2)] {
+    fixture.admit_second_node(1);
+    for (node, domain) in [(3, 2), (4, 2), (5, 2)] {
         fixture.send_report(NodeId(node), |report| report.descriptor = create_descriptor(domain));
     }
     for replica_count in [3, 5, 3] {

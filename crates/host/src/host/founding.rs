@@ -34,7 +34,7 @@ use crate::{HostConfig, count_ticks, worker::Command};
 const MAX_WITNESS_COUNT: usize = 20;
 /// With this many confirmations, witnesses that are down are not awaited.
 const SUFFICIENT_CONFIRMATION_COUNT: usize = 16;
-const WARNING_TICK_COUNT: u32 = count_ticks(Duration::from_secs(10));
+pub(super) const WARNING_TICK_COUNT: u32 = count_ticks(Duration::from_secs(10));
 pub(super) const PERMIT_WAIT_MESSAGE: &str = "waiting for a node of the existing cluster; if the \
     cluster has never run, run `vatwork node bootstrap` on this machine and restart the node";
 

@@ -11,11 +11,11 @@ use vatwork_control::{INITIAL_MAP_VERSION, MembershipReport, NodeReport};
 use vatwork_replication::get_history_number;
 use vatwork_types::{
     NodeId, Now, ShardId,
-    cluster_map::{ClusterMap, NodeDescriptor},
+    cluster_map::{ADMISSION_WAIT_MESSAGE, ClusterMap, NodeDescriptor},
     status::ReplicaRole,
 };
 
-use super::Host;
+use super::{Host, founding::WARNING_TICK_COUNT};
 use crate::{
     count_ticks,
     delivery_rates::SAMPLE_TICK_COUNT,
@@ -137,6 +137,9 @@ impl Host {
     pub(super) fn handle_membership_tick(&mut self, now: Now) {
         self.expire_addresses();
         self.send_join();
+        if self.is_waiting_for_admission() && self.tick_count.is_multiple_of(WARNING_TICK_COUNT) {
+            tracing::warn!("{ADMISSION_WAIT_MESSAGE}");
+        }
         self.contact_down_nodes();
         self.probe_witnesses(now);
         self.handle_sole_voter_tick(now);
@@ -166,6 +169,11 @@ impl Host {
                 self.peers.send_message(node, &PeerMessage::Addresses(addresses));
             }
         }
+    }
+
+    pub(super) fn is_waiting_for_admission(&self) -> bool {
+        let map = self.map_cache.get_map();
+        map.version > INITIAL_MAP_VERSION && map.must_wait_for_admission(self.config.node)
     }
 
     /// Until the node has a map that lists its addresses, contacts another known node at each tick.

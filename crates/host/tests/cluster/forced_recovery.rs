@@ -112,6 +112,7 @@ fn forced_control_group_of_a_grown_cluster_lists_a_shard_that_its_survivor_has_m
     let request = ControlRequest::SetReplicaCount { replica_count: 3 };
     cluster.execute_control(NodeId(1), request).unwrap();
     (2..=6).for_each(|node| cluster.start_node(NodeId(node)));
+    cluster.admit_second_node();
     cluster.run_for(Duration::from_secs(60));
     let mut lost_nodes = cluster.get_map().shards[&ShardId::CONTROL].replicas.clone();
     let gateway = (1..=6).map(NodeId).find(|node| !lost_nodes.contains(node)).unwrap();

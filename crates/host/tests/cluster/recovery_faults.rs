@@ -198,6 +198,7 @@ fn nodes_that_only_lost_commits_had_added_join_again_without_their_shard() {
     cluster.start_node(NodeId(3));
     cluster.recover_cluster(NodeId(3), &create_nodes([1, 2])).unwrap();
     (4..=5).for_each(|node| cluster.start_node(NodeId(node)));
+    cluster.admit_second_node();
     counter.reopen_session(&mut cluster, NodeId(3));
     counter.submit_increments(&mut cluster, 20, Duration::from_millis(500));
     counter.verify_increments(&mut cluster);
@@ -216,8 +217,9 @@ fn node_that_waits_to_join_does_so_after_the_recovery() {
     cluster.start_node(NodeId(4));
     cluster.run_for(Duration::from_secs(5));
     cluster.recover_cluster(NodeId(3), &lost_nodes).unwrap();
-    cluster.wait_until_healthy();
-    assert_eq!(cluster.get_map().shards[&SHARD].replicas, create_nodes([3, 4]));
+    cluster.wait_until(|cluster| {
+        cluster.is_healthy() && cluster.get_map().shards[&SHARD].replicas == create_nodes([3, 4])
+    });
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! Clusters that grow from one node, and changes of the replica count.
 
-use std::{mem, time::Duration};
+use std::{mem, rc::Rc, time::Duration};
 
 use vatwork_host::{Host, StartError};
-use vatwork_sim::cluster::{Cluster, Disk};
+use vatwork_sim::cluster::{Cluster, Disk, KEY_HOLDER};
 use vatwork_types::{
     NodeId, ShardId, TokenId,
     cluster_map::{Grant, TokenRecord},
@@ -11,7 +11,10 @@ use vatwork_types::{
     status::ReplicaRole,
 };
 
-use crate::{client::Counter, setup::start_cluster};
+use crate::{
+    client::Counter,
+    setup::{create_cluster, start_cluster},
+};
 
 const FOUNDER: NodeId = NodeId(1);
 
@@ -43,6 +46,7 @@ fn grow_cluster(node_count: u32) -> (Cluster, Counter) {
 fn add_nodes(mut cluster: Cluster, node_count: u32) -> (Cluster, Counter) {
     set_replica_count(&mut cluster, 3);
     cluster.start_node(NodeId(2));
+    cluster.admit_second_node();
     wait_for_voter_count(&mut cluster, 2);
     assert_eq!(cluster.get_statuses()[&FOUNDER].under_replicated_shard_count, 2);
     let mut counter = Counter::deploy(&mut cluster, NodeId(2), ShardId(1), ShardId(1));
@@ -184,6 +188,40 @@ fn founder_that_has_run_alone_on_old_files_stops_when_the_real_cluster_reaches_i
 }
 
 #[test]
+fn image_from_any_time_of_the_growth_does_not_serve_a_token_of_the_grown_cluster() {
+    let mut cluster = start_cluster(1);
+    set_replica_count(&mut cluster, 3);
+    cluster.start_node(NodeId(2));
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.get_map().nodes.len(), 1);
+    let reasons = &cluster.get_statuses()[&NodeId(2)].unready_reasons;
+    assert!(reasons.concat().contains("cluster grow"), "{reasons:?}");
+
+    let mut images = vec![cluster.disks[&FOUNDER].clone_durable()];
+    cluster.execute_control_as(KEY_HOLDER, FOUNDER, ControlRequest::AdmitSecondNode).unwrap();
+    images.push(cluster.disks[&FOUNDER].clone_durable());
+    let record = TokenRecord { label: "new".into(), secret_hash: [1; 32], grant: Grant::Operator };
+    let request =
+        ControlRequest::PutToken { token: TokenId(70), record, client: Default::default() };
+    cluster.execute_control_as(KEY_HOLDER, FOUNDER, request).unwrap();
+    images.push(cluster.disks[&FOUNDER].clone_durable());
+    wait_for_voter_count(&mut cluster, 2);
+    let valid_tokens = cluster.get_map().tokens.clone();
+    assert!(valid_tokens.keys().eq([&TokenId(70)]), "{valid_tokens:?}");
+
+    for image in images {
+        let mut fork = create_cluster(1, |_| {}, |engine| Rc::new(engine));
+        (0..=1).for_each(|shard| fork.commit_log.lock().accept_data_loss(ShardId(shard)));
+        fork.disks.insert(FOUNDER, image);
+        fork.start_node(FOUNDER);
+        fork.run_for(Duration::from_secs(15));
+        let replicas = &fork.get_statuses()[&FOUNDER].replicas;
+        let is_leader = replicas.iter().any(|replica| replica.role == ReplicaRole::Leader);
+        assert!(!is_leader || !fork.get_map().tokens.contains_key(&TokenId(70)), "{replicas:?}");
+    }
+}
+
+#[test]
 fn sole_founder_that_restarts_before_its_seeds_have_joined_serves_once_they_start() {
     let mut cluster = start_cluster(1);
     set_replica_count(&mut cluster, 3);
@@ -191,6 +229,7 @@ fn sole_founder_that_restarts_before_its_seeds_have_joined_serves_once_they_star
     start_founder_with_seeds(&mut cluster);
     cluster.run_for(Duration::from_secs(5));
     [2, 3].into_iter().for_each(|node| cluster.start_node(NodeId(node)));
+    cluster.admit_second_node();
     wait_for_voter_count(&mut cluster, 3);
 }
 
@@ -242,7 +281,9 @@ fn sole_founder_with_an_old_disk_does_not_trust_the_placements_of_a_lagging_peer
     cluster.run_for(Duration::from_secs(3));
     let old_disk = cluster.disks[&FOUNDER].clone_durable();
     let lagging_peer = NodeId(2);
-    (2..=4).for_each(|node| cluster.start_node(NodeId(node)));
+    cluster.start_node(lagging_peer);
+    cluster.admit_second_node();
+    (3..=4).for_each(|node| cluster.start_node(NodeId(node)));
     cluster.poll_condition(Duration::from_millis(1), |cluster| {
         cluster.processes[&lagging_peer].map.as_ref().is_some_and(|map| map.nodes.len() == 4)
     });

@@ -1,4 +1,4 @@
-//! The requests of `vatwork cluster recover`.
+//! The requests of `vatwork cluster recover` and `vatwork cluster grow`.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -38,17 +38,8 @@ impl Cluster {
         lost_nodes: &BTreeSet<NodeId>,
     ) -> Result<RecoveryPlan, RequestError> {
         let plan = self.preview_recovery(node, lost_nodes)?;
-        let token = self.client.operator_token.unwrap_or(OPERATOR.token);
-        let map = self.processes[&node].map.as_ref();
-        if map.is_some_and(|map| map.revoked_tokens.contains(&token))
-            && !plan.has_lost_control_quorum()
-        {
-            let (client, token) =
-                (ClientChoice::Replaces(token), TokenId(token.0 + RENEWED_TOKEN_STEP));
-            let request =
-                ControlRequest::PutToken { token, record: create_operator_record(), client };
-            self.execute_control_as(KEY_HOLDER, node, request)?;
-            self.client.operator_token = Some(token);
+        if !plan.has_lost_control_quorum() {
+            self.renew_revoked_token(node)?;
         }
         if plan.needs_start {
             let request = ControlRequest::StartRecovery {
@@ -60,7 +51,43 @@ impl Cluster {
         Ok(plan)
     }
 
-    /// Returns the first plan once the recovery is complete, or the refusal to start it.
+    #[track_caller]
+    fn renew_revoked_token(&mut self, node: NodeId) -> Result<(), RequestError> {
+        let token = self.client.operator_token.unwrap_or(OPERATOR.token);
+        let map = self.processes[&node].map.as_ref();
+        if map.is_some_and(|map| map.revoked_tokens.contains(&token)) {
+            let (client, token) =
+                (ClientChoice::Replaces(token), TokenId(token.0 + RENEWED_TOKEN_STEP));
+            let request =
+                ControlRequest::PutToken { token, record: create_operator_record(), client };
+            self.execute_control_as(KEY_HOLDER, node, request)?;
+            self.client.operator_token = Some(token);
+        }
+        Ok(())
+    }
+
+    /// If the cluster has one node and another one runs, admits that and renews the operator's token.
+    #[track_caller]
+    pub fn admit_second_node(&mut self) {
+        let map = self.get_map();
+        let is_waiting =
+            |node: &NodeId| map.must_wait_for_admission(*node) && !map.removed_nodes.contains(node);
+        if !self.processes.keys().any(is_waiting) {
+            return;
+        }
+        let (node, deadline) = (*map.nodes.keys().next().unwrap(), self.time + CONDITION_TIMEOUT);
+        while let Err(error) =
+            self.execute_control_as(KEY_HOLDER, node, ControlRequest::AdmitSecondNode)
+        {
+            assert!(self.time < deadline, "{error}\n{}", self.describe_state());
+            self.run_for(Duration::from_millis(200));
+        }
+        self.wait_until(|cluster| cluster.get_map().nodes.len() > 1);
+        self.renew_revoked_token(node).expect("the control group has a leader");
+    }
+
+    /// Returns the first plan once the recovery is complete and any replacement may join, or the
+    /// refusal to start it.
     #[track_caller]
     pub fn recover_cluster(
         &mut self,
@@ -75,6 +102,7 @@ impl Cluster {
             assert!(self.time < deadline, "no progress: {result:?}\n{}", self.describe_state());
             self.run_for(Duration::from_millis(200));
         }
+        self.admit_second_node();
         Ok(first_plan)
     }
 }

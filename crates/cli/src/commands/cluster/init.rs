@@ -96,6 +96,7 @@ fn print_result(
 ) -> Result<()> {
     let client_config = directory.get_client_config_path().display().to_string();
     let is_new_cluster = nodes.iter().any(|node| node.member.id.0 == 1);
+    let added_count = nodes.len();
     let rows = nodes.iter().map(|NodeSpecification { member, .. }| {
         let path = directory.get_node_directory(member.id).display().to_string();
         (member.id, member.peer_address.get_host(), path)
@@ -112,6 +113,9 @@ fn print_result(
             text.add_line("On the first one, run `vatwork node bootstrap --config DIRECTORY/node.toml` once.");
         }
         text.add_line("Then run `vatwork node run --config DIRECTORY/node.toml` on each.");
+        if !is_new_cluster && directory.list_nodes().len() == added_count + 1 {
+            text.add_line("The cluster has one node, so then run `vatwork cluster grow`. That revokes every token.");
+        }
         text.add_line(format_args!("Clients use {client_config}, which holds the operator token."));
         if missing_count > 0 {
             text.add_line(format_args!(

@@ -3,9 +3,11 @@
 mod administration;
 mod certificates;
 mod down;
+mod grow;
 mod init;
 mod recover;
 mod status;
+mod token_renewal;
 mod up;
 mod version;
 
@@ -17,6 +19,8 @@ pub enum Command {
     Down(down::Arguments),
     /// Generate credentials and configuration files for nodes on separate machines
     Init(init::Arguments),
+    /// Let a one-node cluster admit the added nodes. This revokes every token, and renews that of --config
+    Grow(grow::Arguments),
     /// Renew the nodes' certificates, or replace their authority
     #[command(subcommand)]
     Certificates(certificates::Command),
@@ -47,6 +51,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Up(arguments) => up::run(arguments),
         Command::Down(arguments) => down::run(arguments),
         Command::Init(arguments) => init::run(arguments),
+        Command::Grow(arguments) => grow::run(arguments),
         Command::Certificates(command) => certificates::run(command),
         Command::Status(arguments) => status::run(arguments),
         Command::Version(arguments) => version::run(arguments),

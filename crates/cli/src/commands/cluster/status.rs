@@ -153,6 +153,11 @@ pub fn describe_missing_replicas(map: &ClusterMap) -> Option<String> {
     let (shard_count, replica_count) = (map.count_under_replicated_shards(), map.replica_count);
     let remedy = match (replica_count as usize).saturating_sub(map.count_usable_nodes()) {
         0 => "replicas are being added".to_owned(),
+        count if map.nodes.len() == 1 => {
+            format!(
+                "add node_count={count} and run `vatwork cluster grow`, or run `cluster set-replicas`"
+            )
+        }
         count => format!("add node_count={count}, or run `vatwork cluster set-replicas`"),
     };
     (shard_count > 0).then(|| {

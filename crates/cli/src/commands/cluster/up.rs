@@ -4,17 +4,18 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use serde_json::json;
-use vatwork_launcher::{ClusterOptions, LocalCluster};
+use vatwork_launcher::{AdmissionRequired, ClusterOptions, LocalCluster};
 
-use super::init::ShapeArguments;
-use crate::output::OutputOptions;
+use super::{grow::grow_cluster, init::ShapeArguments};
+use crate::{connection::ConnectionOptions, output::OutputOptions};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Directory for the cluster's configuration, credentials and data
     #[arg(long, value_name = "DIRECTORY")]
     data_dir: PathBuf,
-    /// Number of nodes; an existing cluster grows to it [default: 3, or the existing number]
+    /// Number of nodes; an existing cluster grows to it, and growth from one node revokes every
+    /// token and renews that of client.toml [default: 3, or the existing number]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     nodes: Option<u32>,
     #[command(flatten)]
@@ -27,6 +28,7 @@ pub struct Arguments {
 }
 
 const DEFAULT_NODE_COUNT: u32 = 3;
+const GROWTH_TIMEOUT_S: u64 = 60;
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let binary = std::env::current_exe()?;
@@ -38,7 +40,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         node_arguments: arguments.node_arguments,
         ..ClusterOptions::new(binary, arguments.data_dir, node_count)
     })?;
-    let result = cluster.start_all_nodes();
+    let result = cluster.start_all_nodes().or_else(|error| {
+        error.downcast::<AdmissionRequired>()?;
+        let config = Some(cluster.get_client_config_path());
+        grow_cluster(None, &ConnectionOptions { config, timeout: GROWTH_TIMEOUT_S })?;
+        cluster.start_all_nodes()
+    });
     let node_count = cluster.count_running_nodes();
     let client_config = cluster.get_client_config_path().display().to_string();
     // `cluster status` and the recovery commands need the nodes of a cluster that is not ready.

@@ -6,6 +6,7 @@
 use vatwork_types::{
     ShardId,
     backup::UNFINISHED_RESTORE_MESSAGE,
+    cluster_map::ADMISSION_WAIT_MESSAGE,
     progress::WorkQueue,
     status::{ReplicaRole, ReplicaSummary},
 };
@@ -31,6 +32,7 @@ impl Host {
         let conditions = [
             (self.shutdown.is_some(), "the node is shutting down"),
             (self.is_waiting_for_permit(), PERMIT_WAIT_MESSAGE),
+            (self.is_waiting_for_admission(), ADMISSION_WAIT_MESSAGE),
             (!is_member, "the node is not a member of the cluster"),
             (is_member && !self.lease.is_held(), &format!("the node {NO_LEASE_MESSAGE}")),
             (is_starting && summary.is_compiling, "the node is compiling modules"),

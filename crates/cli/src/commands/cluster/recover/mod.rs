@@ -2,7 +2,6 @@
 //! continue an interrupted one.
 
 mod preview;
-mod token_renewal;
 
 use std::{
     collections::BTreeSet,
@@ -13,7 +12,6 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use tokio::time::{sleep, timeout};
 use vatwork_client::{ClientConfig, Error, Operator};
-use vatwork_node::{NodeConfig, NodeSettings};
 use vatwork_types::{
     NodeId,
     control::{ControlRequest, ControlResponse},
@@ -21,8 +19,7 @@ use vatwork_types::{
     request::RequestError,
 };
 
-use self::token_renewal::TokenRenewal;
-use super::administration::find_cluster_directory;
+use super::token_renewal::{TokenRenewal, load_node_config};
 use crate::{
     commands::token::load_key_config,
     connection::ConnectionOptions,
@@ -86,7 +83,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Err(error) => return Err(error),
         }
     }
-    let node = arguments.load_node_config(candidates)?;
+    let node =
+        load_node_config(arguments.node_config.clone(), connection, candidates, &lost_nodes)?;
     connection.run_with_config(&load_key_config(&node)?, async |operator| {
         let mut recovery =
             Recovery { arguments: &arguments, operator, nodes: vec![node.get_node()] };
@@ -105,22 +103,6 @@ fn is_token_refused(error: &anyhow::Error) -> bool {
 impl Arguments {
     fn list_lost_nodes(&self) -> BTreeSet<NodeId> {
         self.lost_nodes.iter().copied().map(NodeId).collect()
-    }
-
-    /// `--node-config`, or else the first of `candidates` or of any remaining node in the directory.
-    fn load_node_config(&self, candidates: Vec<NodeId>) -> Result<NodeConfig> {
-        let find_path = || {
-            let (directory, lost_nodes) =
-                (find_cluster_directory(&self.connection)?, self.list_lost_nodes());
-            let nodes = candidates.into_iter().chain(directory.list_nodes());
-            let nodes = nodes.filter(|node| !lost_nodes.contains(node));
-            nodes.map(|node| directory.get_node_config_path(node)).find(|path| path.exists())
-        };
-        let path = self.node_config.clone().or_else(find_path).context(
-            "nothing has changed: a recovery of the control group, or one without a valid token, \
-             needs a node's private key; pass the node.toml of a remaining node as --node-config",
-        )?;
-        Ok(NodeConfig::load(Some(&path), NodeSettings::default())?)
     }
 }
 
@@ -185,8 +167,14 @@ impl Recovery<'_> {
         description.iter().for_each(|line| eprintln!("{line}"));
         let renewal = match config.zip(connection.config.as_deref()) {
             Some((config, path)) => {
-                let renewal =
-                    TokenRenewal::prepare(self.operator, self.nodes[0], config, path, &plan);
+                let revokes_tokens = plan.has_lost_control_quorum();
+                let renewal = TokenRenewal::prepare(
+                    self.operator,
+                    self.nodes[0],
+                    config,
+                    path,
+                    revokes_tokens,
+                );
                 connection.apply_timeout(renewal).await?
             }
             None => None,

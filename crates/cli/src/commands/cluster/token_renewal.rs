@@ -1,6 +1,7 @@
-//! Replaces the token in `--config` after a recovery of the control group has revoked it.
+//! Replaces the token in `--config` for a command that revokes every token, with a node's private key.
 
 use std::{
+    collections::BTreeSet,
     fs,
     io::{ErrorKind, Write},
     path::{Path, PathBuf},
@@ -10,14 +11,15 @@ use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use vatwork_api::token::hash_token;
 use vatwork_client::{ClientConfig, Operator};
+use vatwork_node::{NodeConfig, NodeSettings};
 use vatwork_types::{
     NodeId, TokenId,
     cluster_map::{ClusterMap, Grant},
     control::{ClientChoice, ControlRequest, ControlResponse},
-    recovery::RecoveryPlan,
 };
 
-use crate::commands::token::wait_for_propagation;
+use super::administration::find_cluster_directory;
+use crate::{commands::token::wait_for_propagation, connection::ConnectionOptions};
 
 /// The token whose sessions and idempotency keys the new one gets. A revocation deletes the hash by
 /// which it is found, so a file beside `--config` keeps this for a repeated command.
@@ -38,7 +40,28 @@ fn get_predecessor_path(config_path: &Path) -> PathBuf {
     config_path.with_added_extension("recovering")
 }
 
-async fn fetch_map(operator: &Operator, node: NodeId) -> Result<ClusterMap> {
+/// Loads `path`, or else the file of the first of `candidates` or of any node in the cluster's
+/// directory, apart from `lost_nodes`.
+pub fn load_node_config(
+    path: Option<PathBuf>,
+    connection: &ConnectionOptions,
+    candidates: Vec<NodeId>,
+    lost_nodes: &BTreeSet<NodeId>,
+) -> Result<NodeConfig> {
+    let find_path = || {
+        let directory = find_cluster_directory(connection)?;
+        let nodes = candidates.into_iter().chain(directory.list_nodes());
+        let nodes = nodes.filter(|node| !lost_nodes.contains(node));
+        nodes.map(|node| directory.get_node_config_path(node)).find(|path| path.exists())
+    };
+    let path = path.or_else(find_path).context(
+        "nothing has changed: a command that revokes every token, or has no valid one, needs a \
+         node's private key; pass the node.toml of a running member as --node-config",
+    )?;
+    Ok(NodeConfig::load(Some(&path), NodeSettings::default())?)
+}
+
+pub async fn fetch_map(operator: &Operator, node: NodeId) -> Result<ClusterMap> {
     match operator.send_control_to_node(node, ControlRequest::GetClusterMap).await? {
         Some(ControlResponse::ClusterMap(map)) => Ok(*map),
         response => bail!("unexpected response {response:?}"),
@@ -58,14 +81,14 @@ impl TokenRenewal {
         node: NodeId,
         config: &ClientConfig,
         config_path: &Path,
-        plan: &RecoveryPlan,
+        revokes_tokens: bool,
     ) -> Result<Option<Self>> {
         let (config_path, secret_hash) =
             (std::path::absolute(config_path)?, hash_token(&config.token));
         let path = get_predecessor_path(&config_path);
         let mut tokens = fetch_map(operator, node).await?.tokens.into_iter();
         let predecessor = match tokens.find(|(_, record)| record.secret_hash == secret_hash) {
-            Some(_) if !plan.has_lost_control_quorum() => {
+            Some(_) if !revokes_tokens => {
                 let _ = fs::remove_file(path);
                 return Ok(None);
             }
@@ -91,6 +114,11 @@ impl TokenRenewal {
             )
         })?;
         Ok(Some(Self { config: config.clone(), config_path, predecessor }))
+    }
+
+    /// For a command that has revoked nothing.
+    pub fn cancel(self) -> Result<()> {
+        Ok(fs::remove_file(get_predecessor_path(&self.config_path))?)
     }
 
     /// Requires a control group with a leader.
