@@ -124,7 +124,7 @@ pub fn to_asset_amounts(funds: Funds) -> impl Iterator<Item = (u32, u64)> {
     (0..).zip([funds.cash, funds.shares])
 }
 
-fn list_final_events(accounts: &[AccountReport], hubs: &[HubReport]) -> Vec<Event> {
+pub fn list_final_events(accounts: &[AccountReport], hubs: &[HubReport]) -> Vec<Event> {
     let describe_component = |component, incarnation, module, names: NameLog| {
         let (version, NameLog { count, out_of_order_count, .. }) =
             (Version { incarnation, module }, names);

@@ -6,6 +6,8 @@
 mod audit;
 mod deployment;
 mod shape;
+#[cfg(test)]
+mod tests;
 mod traffic;
 mod upgrades;
 

@@ -158,6 +158,7 @@ fn invalid_input_is_refused_with_its_cause() {
         ("bench call --nodes 1 --faults kill", "at least 3 nodes"),
         ("bench call --interface http --faults kill", "http-keyed"),
         ("bench settlement --interface http", "--interface grpc"),
+        ("bench lifecycle --hubs 0", "--hubs"),
         ("bench call --report missing/plot.svg", "report=\"missing/plot.svg\""),
         ("bench call --config missing.toml", "missing.toml"),
     ] {
@@ -245,6 +246,45 @@ fn settlement_checks_trades_between_markets_from_independent_clients() {
     assert!(load_legs.iter().all(|is_cross_market| *is_cross_market));
     // One sender is the operator, which probes the hub during its upgrade.
     assert_eq!(senders.len(), 5 + 1);
+}
+
+#[test]
+fn lifecycle_checks_each_trade_through_upgrades_and_the_loss_of_a_shard() {
+    let directory = tempdir().unwrap();
+    let arguments = format!(
+        "bench lifecycle {SMALL_RUN} --rate 100 --hubs 2 --shards 2 --deadline 1 --upgrade-interval 1 \
+         --allow-missed-deadlines --faults lose-shard --fault-delay 0.5 --fault-duration 1 \
+         --fault-interval 0.5"
+    );
+    let report = expect_success(run_command(directory.path(), &arguments));
+    let report: Value = serde_json::from_str(&report).unwrap();
+    for guarantee in ["G2", "G4", "G6", "Funds", "Answers"] {
+        assert_eq!(get_verdict(&report, guarantee)["status"], "passed", "{report}");
+    }
+    assert_eq!(
+        get_verdict(&report, "G6")["observation_count"],
+        2 * report["trade_count"].as_u64().unwrap()
+    );
+    for key in ["hub_upgrade_count", "account_upgrade_count", "proof_latency_p50_ms"] {
+        assert!(report[key].as_f64().is_some_and(|value| value > 0.0), "key={key} in {report}");
+    }
+    assert!(report["timer_lateness_p50_ms"].is_number(), "{report}");
+    assert_eq!(report["packets_per_trade"], report["packets_per_message"]);
+    assert!(report["series"].as_array().unwrap().last().unwrap()["max_rss_mb"].is_number());
+    assert_eq!(report["disruptions"].as_array().unwrap().len(), 2);
+}
+
+/// No trade passes seven commits in a millisecond.
+#[test]
+fn lifecycle_fails_if_an_ordinary_trade_misses_its_deadline() {
+    let directory = tempdir().unwrap();
+    let arguments =
+        format!("bench lifecycle {SMALL_RUN} --rate 100 --nodes 1 --shards 3 --deadline 0.001");
+    let output = run_command(directory.path(), &arguments);
+    assert!(!output.status.success());
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["missed_deadline_count"].as_u64().unwrap() > 0);
+    assert_eq!(report["violation_count"], 1, "{report}");
 }
 
 #[test]
