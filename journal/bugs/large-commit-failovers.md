@@ -13,16 +13,21 @@ almost no CPU time, or after 5 s of CPU time in one step. In seven runs, the sam
 Dividing the commit into steps was rejected without being built: encoding the write set and applying it on each replica are single steps of
 the same order.
 
-**What remains.** `worker_count = 1` behaves as before, so the growing timeout stays. The shards that share the worker thread wait for the step.
+That left two faults. `worker_count = 1` behaved as before. And throttled nodes handed leaderships to the busy one, which could not take them, so
+another shard had an election. A first count, which subtracted every handover, hid that. A stricter one found one such election in five of five runs.
 
-Throttled nodes also hand leaderships to the busy one, which cannot take them, so another shard has an election. A first count, which subtracted every
-handover, hid that. A stricter one found one such election in five of five runs. The likely fix, not tried, is that a node announces itself as
-ineligible during a long step.
+**Second fix.** A real node always runs its shards as workers, apart from the host, and another thread serves the sockets
+during a long step. A node whose worker has not read its queue for a tick announces itself as ineligible. The [doubling timeout](../design/election-livelock.md)
+of the failure detector is deleted, because no delivery silences a node any more.
 
-**Tests.** The unit test in `crates/host/src/worker/backlog.rs`, and the reproduction `replication/large_commit_deposes_leaders`, which is
-expected to fail for what remains, with and without `--single-thread`. Without it the trigger is a race: one delivery showed it in one of three runs on a
-loaded machine. Five deliveries in each run did no better, so the script is unchanged.
-`expected_failure_of_handover_beside_a_node_in_a_long_step` shows the choice of the busy node deterministically.
+- Only a worker that uses no CPU time at all counts as blocked; the earlier 3 ms a tick would have deposed a step that waits for many slow reads.
+- A step that blocks for over 3 s on every leader would still never commit. So the node, and not its peers, allows twice as long after such a step has ended.
+- The announcement alone left one election in four runs. The large entry's own packets make a node start measuring its stalls, so the first node to
+  measure yielded to peers that were equally throttled, just before all three applied the entry. A replica that holds an unapplied write set of several
+  entries now makes its node ineligible, and keeps it from yielding.
+- Measuring idle nodes' stalls would remove those handovers too. It was not built: two late ticks would postpone a failback by 90 s.
 
-**Cost.** Only on nodes with one or two cores. Earlier measurements of this setting found [4 to 15% more CPU time](../design/node-threads.md) for each message,
-and [15% less peak throughput](../design/fan-in.md) at a saturated hub.
+**What remains.** The shards that share the worker thread wait for the step.
+
+**Tests.** The unit tests in `crates/host/src/worker/backlog.rs`, `crates/host/tests/cluster/long_steps.rs`,
+`a_starved_leader_does_not_hand_over_to_a_node_in_a_long_step`, and the reproduction `replication/large_commit_deposes_leaders`.

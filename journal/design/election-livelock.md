@@ -1,5 +1,7 @@
 # A delivery that deposes every leader
 
+The doubling described here [was later deleted](../bugs/large-commit-failovers.md), once no delivery ran on the heartbeats' thread.
+
 ## Problem
 
 An audit sent one legal delivery, 120,000 map inserts, to two-core nodes on an overloaded machine. One step took 1 to 3 s on the thread that

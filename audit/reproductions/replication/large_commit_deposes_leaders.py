@@ -1,15 +1,5 @@
-# test: fail
-# known issue: Other defects
-# trigger: Every node is throttled, and one commits a delivery of 120,000 writes
-# effect: Another shard's leadership is [handed to that busy node](journal/bugs/large-commit-failovers.md), so that
-#   shard waits or has an election.
-# avoid: Divide large writes between deliveries.
-# test: fail --single-thread
-# known issue: Hangs and crashes
-# trigger: A legal delivery of 120,000 writes on slow nodes with `worker_count = 1`
-# effect: Each leader is deposed and the next repeats it. A step of 20 s takes over 180 s to commit, and one of over 24
-#   s may never.
-# avoid: Keep the default `worker_count`.
+# test: pass
+# test: pass --single-thread
 """A delivery within the limits causes no failover.
 
 Three nodes run for 10 ms in every 80, and one delivery writes 120,000 rows. The control writes 1,000.

@@ -29,7 +29,8 @@ pub struct HostConfig {
     /// Set if the node's files were copied or restored. `seeds` may then lack later nodes, so no
     /// replica leads as a sole voter.
     pub is_disk_copied: bool,
-    /// Worker 0 is part of the host. If there are others, they share the kernel shards.
+    /// Worker 0 is part of the host. If there are others, they share the kernel shards. A real node
+    /// has at least 2, so that no delivery delays the host's heartbeats.
     pub worker_count: usize,
     /// While a group has this many uncommitted entries, new work accumulates into a larger one.
     /// See `journal/design/adaptive-batching.md`.

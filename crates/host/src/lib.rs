@@ -13,7 +13,6 @@ mod fragments;
 mod host;
 mod map_cache;
 mod outbox;
-mod peer_timeout;
 mod peers;
 mod relays;
 mod round_trips;

@@ -18,7 +18,6 @@ use crate::{
     batching::{BatchingIntervals, PacketBudget, PacketClass},
     count_ticks,
     outbox::Outbox,
-    peer_timeout::PeerTimeout,
     relays::FrameLoad,
     round_trips::RoundTripMeter,
     wire::{Header, PacketVersions, PeerMessage},
@@ -27,6 +26,8 @@ use crate::{
 /// A peer is probed after 300 to 450 ms of silence, which is longer than a kernel delays an
 /// acknowledgement.
 const PROBE_TICK_COUNT: u32 = 3;
+/// A peer is down after 600 to 750 ms of silence.
+const TIMEOUT_TICK_COUNT: u32 = 5;
 const IDLE_TICK_COUNT: u32 = count_ticks(Duration::from_secs(60));
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -66,7 +67,6 @@ struct Peer {
     is_reply_pending: bool,
     /// Ticks since the last packet from the peer, while it is monitored or a reply is pending.
     silent_tick_count: u32,
-    timeout: PeerTimeout,
     /// Ticks since the last packet in either direction.
     idle_tick_count: u32,
     received_sequence: u64,
@@ -80,7 +80,7 @@ struct Peer {
 
 impl Peer {
     fn is_timed_out(&self) -> bool {
-        self.silent_tick_count >= self.timeout.get_tick_count()
+        self.silent_tick_count >= TIMEOUT_TICK_COUNT
     }
 }
 
@@ -211,9 +211,6 @@ impl Peers {
         let has_restarted = previous_boot_id.is_some_and(|id| id != header.boot_id);
         if has_restarted {
             peer.received_sequence = 0;
-            peer.timeout = PeerTimeout::default();
-        } else if peer.is_monitored && previous_boot_id.is_some() {
-            peer.timeout.record_silence(peer.silent_tick_count);
         }
         let has_gap = header.sequence.saturating_sub(peer.received_sequence) > 1;
         peer.received_sequence = peer.received_sequence.max(header.sequence);
@@ -254,7 +251,7 @@ impl Peers {
     /// Marks `node` as down without waiting for the rest of its timeout.
     pub fn expire_timeout(&mut self, node: NodeId) {
         let peer = self.get_peer(node);
-        peer.silent_tick_count = peer.silent_tick_count.max(peer.timeout.get_tick_count());
+        peer.silent_tick_count = peer.silent_tick_count.max(TIMEOUT_TICK_COUNT);
         peer.is_reply_pending = false;
         self.set_liveness(node, Liveness::Down);
     }
@@ -287,12 +284,10 @@ impl Peers {
     fn advance_timers(&mut self, now: MonotonicTime, node: NodeId) {
         let peer = self.get_peer(node);
         peer.round_trips.handle_tick();
-        peer.timeout.handle_tick();
         if !peer.is_monitored && !peer.is_reply_pending {
             peer.idle_tick_count += 1;
             if peer.idle_tick_count == IDLE_TICK_COUNT {
                 peer.silent_tick_count = 0;
-                peer.timeout = PeerTimeout::default();
                 self.set_liveness(node, Liveness::Unknown);
                 self.events.push_back((node, PeerEvent::BecameIdle));
             }

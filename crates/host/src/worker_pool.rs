@@ -71,8 +71,13 @@ impl WorkerPool {
         self.broadcast_command(now, || Command::Tick);
     }
 
+    /// Call this after [`Self::send_tick`].
+    pub fn has_thread_in_long_step(&self) -> bool {
+        self.threads.iter().any(|thread| thread.long_step.is_running())
+    }
+
     pub fn has_stalled_thread(&self) -> bool {
-        self.threads.iter().any(|thread| thread.backlog.find_stall(&thread.long_step).is_some())
+        self.threads.iter().any(|thread| thread.long_step.find_stall().is_some())
     }
 
     /// Sends `command` to the worker of `shard`.
@@ -130,7 +135,7 @@ impl WorkerPool {
             let first_index = summary.replicas.len();
             summary.merge(&thread.summary);
             for replica in &mut summary.replicas[first_index..] {
-                replica.stalls.extend(thread.backlog.find_stall(&thread.long_step));
+                replica.stalls.extend(thread.long_step.find_stall());
             }
         }
         summary.replicas.sort_by_key(|replica| replica.shard);

@@ -101,7 +101,8 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
         rand::random(),
         cluster.to_bootstrap_config(),
     );
-    host_config.worker_count = config.worker_count.get().into();
+    // The host's own worker runs only the control group.
+    host_config.worker_count = 1 + usize::from(config.worker_count.get());
     host_config.read_thread_cpu_time = read_thread_cpu_time;
     host_config.machine_probes =
         MachineProbes { read_packet_cost, read_idle_time, read_worker_cpu_time };

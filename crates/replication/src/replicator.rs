@@ -201,7 +201,7 @@ impl Replicator {
         self.environment.is_starved(peer)
     }
 
-    /// Whether a replica has yet to install a snapshot, or to apply many committed entries.
+    /// Whether a replica has yet to install a snapshot, or to apply many entries.
     pub fn is_catching_up(&self) -> bool {
         self.slots.values().filter_map(Slot::get_replica).any(Replica::is_catching_up)
     }
@@ -226,8 +226,12 @@ impl Replicator {
     }
 
     /// Starts a handover in each group that this node leads, if it has an eligible successor whose
-    /// starvation is at most `max_successor_percent`.
+    /// starvation is at most `max_successor_percent`. Starts none just before a long step, which would
+    /// delay this node's vote until the handover had become an election.
     pub fn yield_leaderships(&mut self, now: MonotonicTime, max_successor_percent: u8) {
+        if self.slots.values().filter_map(Slot::get_replica).any(Replica::awaits_long_step) {
+            return;
+        }
         self.environment.now = now;
         for replica in self.slots.values_mut().filter_map(Slot::get_replica_mut) {
             replica.yield_leadership(&self.environment, max_successor_percent);

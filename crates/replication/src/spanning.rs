@@ -52,6 +52,10 @@ impl PartRuns {
         self.0.get(self.0.partition_point(|run| run.end <= index)).filter(|run| run.start <= index)
     }
 
+    pub fn has_part_after(&self, index: u64) -> bool {
+        self.0.back().is_some_and(|run| run.end > index + 1)
+    }
+
     pub fn truncate_suffix(&mut self, last_index: u64) {
         self.0.retain_mut(|run| {
             run.end = run.end.min(last_index + 1);

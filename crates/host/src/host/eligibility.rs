@@ -18,7 +18,9 @@ impl Host {
         if mem::replace(&mut self.peers.own_starvation_percent, percent) != percent {
             self.workers.broadcast_command(now, || Command::SetStarvation { node, percent });
         }
-        if let Some(max_successor_percent) = self.starvation.get_max_successor_percent() {
+        if let Some(max_successor_percent) = self.starvation.get_max_successor_percent()
+            && !self.workers.has_thread_in_long_step()
+        {
             self.workers
                 .broadcast_command(now, || Command::YieldLeaderships { max_successor_percent });
         }
@@ -30,7 +32,8 @@ impl Host {
         let summary = self.workers.get_summary();
         let is_compiling = summary.is_compiling;
         self.has_announced_compilation = is_compiling;
-        if is_compiling || summary.is_catching_up || self.shutdown.is_some() {
+        let is_busy = summary.is_catching_up || self.workers.has_thread_in_long_step();
+        if is_compiling || is_busy || self.shutdown.is_some() {
             self.announce_to_peers(&PeerMessage::Ineligible { is_compiling });
         }
     }

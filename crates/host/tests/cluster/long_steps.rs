@@ -2,7 +2,7 @@
 //! simulated time.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
     sync::Arc,
@@ -86,9 +86,11 @@ impl Execution for Observed<Box<dyn Execution>> {
     }
 }
 
-/// Sends one call, which another shard saves. Each leader that runs it is frozen for `step_duration`:
-/// the whole node if `worker_count` is 1, and otherwise its worker threads. Returns the call's latency.
-fn run_long_delivery(node_count: u32, worker_count: usize, step_duration: Duration) -> Duration {
+thread_local!(static WORKER_CPU_TIME: Cell<Duration> = Cell::default());
+
+/// Sends one call, which another shard saves. The worker thread of each leader that runs it takes
+/// `step_duration`, and runs for `cpu_percent` of that time. Returns the number of attempts.
+fn run_long_delivery(node_count: u32, step_duration: Duration, cpu_percent: u32) -> u32 {
     let steps = Rc::<RefCell<LongSteps>>::default();
     let (shared_steps, mut node_ids) = (steps.clone(), (1..).map(NodeId));
     let mut cluster = Cluster::new(ClusterConfig {
@@ -98,7 +100,10 @@ fn run_long_delivery(node_count: u32, worker_count: usize, step_duration: Durati
         replica_count: node_count,
         // Simulated time must pass while a delivery yields.
         timing: Timing { turn: Delay::new(TURN_DURATION, TURN_DURATION), ..Timing::default() },
-        configure_host: Box::new(move |config| config.worker_count = worker_count),
+        configure_host: Box::new(|config| {
+            config.worker_count = 2;
+            config.machine_probes.read_worker_cpu_time = |_| Some(WORKER_CPU_TIME.get());
+        }),
         create_engine: Box::new(move || {
             let inner = WasmtimeEngine::new(ModuleCache::new(CompileMode::Blocking));
             Rc::new(Observed { inner, node: node_ids.next().unwrap(), steps: shared_steps.clone() })
@@ -113,18 +118,13 @@ fn run_long_delivery(node_count: u32, worker_count: usize, step_duration: Durati
     let (mut resume_times, mut attempt_count) = (BTreeMap::new(), 0);
     while !cluster.has_response(request_id) || !resume_times.is_empty() {
         let elapsed = cluster.time.duration_since(start_time);
-        // A timeout is at its maximum after 7 false suspicions.
-        assert!(
-            elapsed < step_duration * (7 * node_count + 1),
-            "no result after attempt_count={attempt_count}"
-        );
+        assert!(elapsed < COMMIT_LIMIT, "no result after attempt_count={attempt_count}");
+        WORKER_CPU_TIME.set(WORKER_CPU_TIME.get() + POLL_INTERVAL * cpu_percent / 100);
         cluster.run_for(POLL_INTERVAL);
         steps.borrow_mut().running_nodes.retain(|&node| {
             let resume_time = *resume_times.entry(node).or_insert(cluster.time + step_duration);
             let is_frozen = cluster.time < resume_time;
-            let process = cluster.processes.get_mut(&node).unwrap();
-            process.is_paused = is_frozen && worker_count == 1;
-            process.are_workers_blocked = is_frozen;
+            cluster.processes.get_mut(&node).unwrap().are_workers_blocked = is_frozen;
             if !is_frozen {
                 resume_times.remove(&node);
                 attempt_count += 1;
@@ -134,39 +134,24 @@ fn run_long_delivery(node_count: u32, worker_count: usize, step_duration: Durati
     }
     let elapsed = cluster.time.duration_since(start_time);
     println!("step_duration={step_duration:?} attempt_count={attempt_count} elapsed={elapsed:?}");
-    assert!(attempt_count > 1, "the first leader was not deposed");
     steps.borrow_mut().is_enabled = false;
     counter.verify_increments(&mut cluster);
-    elapsed
-}
-
-fn assert_commit_in_time(node_count: u32, worker_count: usize, step_duration: Duration) {
-    let latency = run_long_delivery(node_count, worker_count, step_duration);
-    assert!(latency < COMMIT_LIMIT, "latency={latency:?} with step_duration={step_duration:?}");
+    attempt_count
 }
 
 #[test]
-fn a_delivery_that_freezes_every_leader_commits() {
-    for (node_count, step_seconds) in [(3, 1), (3, 3), (3, 10), (5, 3), (5, 10)] {
-        assert_commit_in_time(node_count, 1, Duration::from_secs(step_seconds));
+fn a_long_delivery_on_slow_nodes_commits_at_the_first_attempt() {
+    for (node_count, step_seconds) in [(3, 1), (3, 3), (3, 10), (3, 20), (3, 60), (5, 3), (5, 10)] {
+        assert_eq!(run_long_delivery(node_count, Duration::from_secs(step_seconds), 1), 1);
     }
-    run_long_delivery(3, 1, Duration::from_secs(20));
-}
-
-// known issue: Hangs and crashes
-// trigger: A legal delivery of 120,000 writes on slow nodes with `worker_count = 1`
-// effect: Each leader is deposed and the next repeats it. A step of 20 s takes over 180 s to
-//   commit, and one of over 24 s may never.
-// avoid: Keep the default `worker_count`.
-#[test]
-#[should_panic(expected = "with step_duration=20s")]
-fn expected_failure_of_20_second_step_within_180_seconds() {
-    assert_commit_in_time(3, 1, Duration::from_secs(20));
 }
 
 #[test]
 fn a_delivery_that_blocks_the_worker_thread_of_every_leader_commits() {
-    assert_commit_in_time(3, 2, Duration::from_secs(6));
+    for (node_count, step_seconds) in [(3, 6), (3, 10), (3, 20), (5, 10)] {
+        let attempt_count = run_long_delivery(node_count, Duration::from_secs(step_seconds), 0);
+        assert!(attempt_count > 1, "the first leader was not deposed");
+    }
 }
 
 fn pause_leader_repeatedly(cluster: &mut Cluster, pause_count: u32) {
@@ -188,36 +173,10 @@ fn assert_fast_failover(cluster: &mut Cluster, node: NodeId) {
 }
 
 #[test]
-fn two_pauses_do_not_delay_a_failover() {
-    let mut cluster = start_cluster(3);
-    pause_leader_repeatedly(&mut cluster, 2);
-    assert_fast_failover(&mut cluster, LEADER);
-}
-
-#[test]
-fn pauses_of_one_node_do_not_delay_the_failover_of_another() {
-    let mut cluster = start_cluster(3);
-    pause_leader_repeatedly(&mut cluster, 6);
-    assert_fast_failover(&mut cluster, NodeId(3));
-}
-
-#[test]
-fn the_timeout_returns_to_its_base_after_a_minute() {
-    let mut cluster = start_cluster(3);
-    pause_leader_repeatedly(&mut cluster, 6);
-    cluster.run_for(Duration::from_secs(60));
-    assert_fast_failover(&mut cluster, LEADER);
-}
-
-#[test]
-fn restarts_reset_the_timeout_and_do_not_lengthen_it() {
-    let mut cluster = start_cluster(3);
-    pause_leader_repeatedly(&mut cluster, 6);
-    for _ in 0..4 {
-        cluster.crash_node(LEADER);
-        cluster.run_for(Duration::from_secs(2));
-        cluster.start_node(LEADER);
-        cluster.run_for(Duration::from_secs(1));
+fn repeated_pauses_do_not_delay_a_failover() {
+    for node in [LEADER, NodeId(3)] {
+        let mut cluster = start_cluster(3);
+        pause_leader_repeatedly(&mut cluster, 6);
+        assert_fast_failover(&mut cluster, node);
     }
-    assert_fast_failover(&mut cluster, LEADER);
 }

@@ -71,14 +71,8 @@ fn check_handover_beside_long_step(busy_node: NodeId, idle_node: NodeId) {
     );
 }
 
-// known issue: Other defects
-// trigger: Every node is throttled, and one commits a delivery of 120,000 writes
-// effect: Another shard's leadership is [handed to that busy
-//   node](journal/bugs/large-commit-failovers.md), so that shard waits or has an election.
-// avoid: Divide large writes between deliveries.
 #[test]
-#[should_panic(expected = "with busy_node=3")]
-fn expected_failure_of_handover_beside_a_node_in_a_long_step() {
+fn a_starved_leader_does_not_hand_over_to_a_node_in_a_long_step() {
     // The control: the leader tries node 3 first.
     check_handover_beside_long_step(NodeId(1), NodeId(3));
     check_handover_beside_long_step(NodeId(3), NodeId(1));

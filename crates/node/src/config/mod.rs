@@ -16,7 +16,8 @@ use vatwork_types::NodeId;
 
 use crate::{Address, Member, SeedList};
 
-const MAX_DEFAULT_WORKER_COUNT: u16 = 8;
+const MAX_DEFAULT_WORKER_COUNT: u16 = 7;
+const MAX_DEFAULT_GATEWAY_COUNT: u16 = 8;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -95,10 +96,10 @@ define_settings! {
     seeds: SeedList = SeedList::default(),
     /// This node's share of the machine's cores [default: all available]
     core_count: NonZeroU16 = count_available_cores(),
-    /// Threads that run shards, including the socket thread [default: core_count - 1, from 2 to 8]
+    /// Threads that run shards [default: core_count - 2, from 1 to 7]
     worker_count: NonZeroU8 = choose_worker_count(core_count),
     /// Threads that serve clients; with 0, the socket thread does [default: core_count / 2, at most 8]
-    gateway_thread_count: u8 = (core_count.get() / 2).min(MAX_DEFAULT_WORKER_COUNT) as u8,
+    gateway_thread_count: u8 = (core_count.get() / 2).min(MAX_DEFAULT_GATEWAY_COUNT) as u8,
     /// Most state and queued messages of one component, in MiB [default: 16384]
     storage_quota_mib: NonZeroU32 = const { NonZeroU32::new(16_384).unwrap() },
     /// Most that the sessions of one client store in one shard, in MiB [default: by disk space]
@@ -158,11 +159,11 @@ pub fn count_available_cores() -> NonZeroU16 {
         .map_or(NonZeroU16::MIN, |count| count.try_into().unwrap_or(NonZeroU16::MAX))
 }
 
-/// Leaves one core for the log writer, compactions and the operating system's network processing.
-/// With one worker, a large commit would delay the heartbeats: `journal/bugs/large-commit-failovers.md`.
+/// Leaves one core for the event loop, and one for the log writer, compactions and the operating
+/// system's network processing.
 fn choose_worker_count(core_count: NonZeroU16) -> NonZeroU8 {
-    NonZeroU8::new((core_count.get() - 1).clamp(2, MAX_DEFAULT_WORKER_COUNT) as u8)
-        .expect("the count is at least 2")
+    let count = core_count.get().saturating_sub(2).min(MAX_DEFAULT_WORKER_COUNT);
+    NonZeroU8::new(count as u8).unwrap_or(NonZeroU8::MIN)
 }
 
 impl NodeSettings {

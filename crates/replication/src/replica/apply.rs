@@ -22,7 +22,14 @@ impl Replica {
     pub fn is_catching_up(&self) -> bool {
         let backlog_bytes = self.get_bytes_after(self.raft.raft_log.applied)
             - self.get_bytes_after(self.get_applicable_index());
-        (!self.has_state && self.get_leader().is_some()) || backlog_bytes > MAX_BACKLOG_BYTES
+        (!self.has_state && self.get_leader().is_some())
+            || backlog_bytes > MAX_BACKLOG_BYTES
+            || self.awaits_long_step()
+    }
+
+    /// Whether the log has an unapplied write set that spans entries. It is applied in one step.
+    pub fn awaits_long_step(&self) -> bool {
+        self.raft.store().part_runs.has_part_after(self.raft.raft_log.applied)
     }
 
     /// The commit index, without the parts of a write set whose end is not committed.
