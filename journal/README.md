@@ -73,6 +73,7 @@ open bugs.
 - [Refusing the excess](design/load-shedding.md)
 - [Local clusters and process fault tests](design/local-clusters.md)
 - [Replacing a lost shard](design/lost-shards.md)
+- [A shard keeps the modules of its latest exits](design/module-retention.md)
 - [Only marked entry points suspend](design/must-complete.md)
 - [Verifying which node answers](design/node-identity.md)
 - [A node's memory](design/node-memory.md)
@@ -122,6 +123,7 @@ open bugs.
 - [Shared values and bulk data](design/shared-values.md)
 - [Shortening CI without dropping a test](design/short-ci.md)
 - [Simulating whole clusters](design/simulation.md)
+- [Where a spawn without a hint runs](design/spawn-placement.md)
 - [Spawn trees](design/spawn-trees.md)
 - [Review of the speed changes and of changed fault tests](design/speed-change-review.md)
 - [Detecting a shard that makes no progress](design/stall-detection.md)

@@ -74,6 +74,9 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
     });
     row_counts.retain(|&table, row_count| match table {
         "layouts" => *row_count > manifest_count,
+        // A shard retains up to 32 unused modules. The audit has checked their uses and chunks.
+        "module_uses" => *row_count > 32 * shard_count,
+        "module_chunks" => false,
         "epoch_fences" => *row_count > shard_count * shard_count,
         "compared_peers" | "backlog_wait_end" => *row_count > shard_count,
         // Its removal takes longer than the simulation waits.

@@ -6,6 +6,7 @@ mod counts;
 mod exits;
 mod graph;
 pub(crate) mod locations;
+mod modules;
 mod reachability;
 mod recount;
 mod reference_trees;
@@ -131,6 +132,7 @@ fn build_graph(
     for shard in readers.keys() {
         ShardAuditor::new(*shard, readers, &mut graph, mismatches).recount_tables();
         exits::check_exit_records(*shard, readers[shard], mismatches);
+        modules::check_module_uses(*shard, readers[shard], mismatches);
         trees::check_tree_usage(*shard, readers[shard], mismatches);
     }
     graph

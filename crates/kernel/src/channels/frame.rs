@@ -214,11 +214,14 @@ pub struct Signals {
     /// See [`crate::flow_control::downstream`].
     pub levels: BTreeMap<LevelKey, Level>,
     pub trees: Vec<TreeSignal>,
+    /// See [`crate::flow_control::shard_load`].
+    pub load_percent: u8,
 }
 
 impl Frame<Bytes> {
     pub fn expects_reply(&self) -> bool {
         !self.segments.is_empty()
+            || self.signals.needs_prompt_ack
             || self
                 .signals
                 .trees

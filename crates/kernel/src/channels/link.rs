@@ -74,8 +74,8 @@ pub struct Link {
     in_transit: VecDeque<usize>,
     in_transit_bytes: usize,
     retransmit_time: Option<MonotonicTime>,
-    /// Whether a sent segment is unacknowledged. A retransmission does not change this.
-    awaits_acknowledgement: bool,
+    /// While a sent segment is unacknowledged, its first `retransmit_time` since the channel last advanced.
+    stall_time: Option<MonotonicTime>,
     /// The frames in which the peer acknowledged or deferred the oldest segment.
     progress_count: u64,
     /// A prompt acknowledgement was requested for the segments before this one.
@@ -204,7 +204,7 @@ impl Link {
             payloads.push(payload);
         }
         if !payloads.is_empty() {
-            self.awaits_acknowledgement = true;
+            self.stall_time.get_or_insert(retransmit_time);
             self.retransmit_time.get_or_insert(retransmit_time);
             self.signals.needs_prompt_ack |= first_sequence < self.prompt_ack_end
                 || self.in_transit_bytes >= MAX_TRANSIT_BYTES / 2;
@@ -231,19 +231,25 @@ impl Link {
             window.release_bytes(end);
             *unrequested_bytes = window.get_used_bytes().min(*unrequested_bytes);
         }
-        self.awaits_acknowledgement = !self.outbox.is_empty();
-        self.record_progress();
+        self.stall_time = (!self.outbox.is_empty()).then_some(retransmit_time);
+        self.progress_count += 1;
         self.retransmit_time = (!self.in_transit.is_empty()).then_some(retransmit_time);
         sequences
     }
 
-    pub fn record_progress(&mut self) {
+    /// The peer has the oldest segment, and defers it.
+    pub fn record_deferral(&mut self, retransmit_time: MonotonicTime) {
+        self.stall_time = self.stall_time.and(Some(retransmit_time));
         self.progress_count += 1;
+    }
+
+    pub fn get_stall_time(&self) -> Option<MonotonicTime> {
+        self.stall_time
     }
 
     /// While the peer owes an acknowledgement, a number that changes when the channel advances.
     pub fn get_head(&self) -> Option<u64> {
-        self.awaits_acknowledgement.then_some(self.progress_count)
+        self.stall_time.and(Some(self.progress_count))
     }
 
     pub fn get_retransmit_time(&self) -> Option<MonotonicTime> {

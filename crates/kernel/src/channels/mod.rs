@@ -119,6 +119,11 @@ impl Channels {
         self.links.iter().filter_map(|(&peer, link)| Some((peer, link.get_head()?)))
     }
 
+    /// Whether `peer` has owed an acknowledgement for the whole retransmit timeout.
+    pub fn is_stalled(&self, peer: ShardId, now: MonotonicTime) -> bool {
+        self.links.get(&peer).and_then(Link::get_stall_time).is_some_and(|time| time <= now)
+    }
+
     /// The end of each channel that holds anything sent so far.
     pub fn list_unacknowledged_ends(&self) -> Vec<(ShardId, u64)> {
         let ranges = self.links.iter().map(|(&peer, link)| (peer, link.get_unacknowledged_range()));
@@ -273,13 +278,14 @@ impl Kernel {
 
     fn build_frame(&mut self, peer: ShardId) -> Frame<Bytes> {
         let Channel { next_inbound_sequence, peer_epoch, .. } = *self.get_channel_mut(peer);
+        let load_percent = self.get_reported_load();
         let (link, now) = (self.channels.links.entry(peer).or_default(), self.now.monotonic);
         let (first_sequence, segments) = link
             .transmit_segments(now + self.config.retransmit_timeout, |sequence| {
                 self.store.load_segment_payload(SegmentKey(peer, sequence))
             });
         let has_deferred_segments = self.deferred.get_segment_count(peer) > 0;
-        let signals = Signals { has_deferred_segments, ..link.take_signals() };
+        let signals = Signals { has_deferred_segments, load_percent, ..link.take_signals() };
         self.channels.urgent_peers.extend(link.can_transmit().then_some(peer));
         if !segments.is_empty() {
             self.channels.schedule_tick(now);

@@ -25,8 +25,10 @@ impl Kernel {
         self.channels.set_producer(HolderId::KERNEL);
         self.receive_acknowledgement(peer, frame.next_inbound_sequence);
         if frame.signals.has_deferred_segments {
-            self.channels.get_link_mut(peer).record_progress();
+            let retransmit_time = self.now.monotonic + self.config.retransmit_timeout;
+            self.channels.get_link_mut(peer).record_deferral(retransmit_time);
         }
+        self.receive_load_report(peer, frame.signals.load_percent);
         if frame.signals.has_gap {
             self.channels.restart_transmission(peer);
         }

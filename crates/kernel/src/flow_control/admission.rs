@@ -124,6 +124,7 @@ pub struct Admission {
     loads: FxHashMap<HolderId, QueueLoad>,
     pruner: Pruner,
     pub flow_loads: FlowLoads,
+    pub shard_load: super::shard_load::ShardLoad,
     /// The two queues that were overloaded most recently, each with when.
     last_overloads: [Option<(HolderId, MonotonicTime)>; 2],
 }
@@ -135,6 +136,7 @@ impl Admission {
             loads: FxHashMap::default(),
             pruner: Pruner::default(),
             flow_loads: FlowLoads::default(),
+            shard_load: Default::default(),
             last_overloads: [None; 2],
         }
     }

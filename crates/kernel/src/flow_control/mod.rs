@@ -16,3 +16,4 @@ pub mod flow_loads;
 pub mod ingress;
 pub mod pruning;
 pub mod requests;
+pub mod shard_load;

@@ -239,11 +239,6 @@ impl Kernel {
         self.receive_module(module, wasm);
     }
 
-    /// Sets the shards that new components can be placed in, each with whether it is dedicated.
-    pub fn set_shards(&mut self, shards: impl IntoIterator<Item = (ShardId, bool)>) {
-        self.lifecycle.set_shards(shards);
-    }
-
     pub fn release_caches(&mut self) {
         self.store.release_caches();
         self.cache_account.set_used_bytes(0);

@@ -8,6 +8,7 @@ mod migration;
 pub mod module_rows;
 mod modules;
 pub mod obsolete;
+mod placement;
 mod progress;
 mod record_sample;
 pub mod rejections;
@@ -25,12 +26,12 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashSet;
 use vatwork_types::{MonotonicTime, ShardId};
 
-use self::{modules::Modules, restore_hooks::RestoreHookScan, spawn::ShardDirectory};
+use self::{modules::Modules, placement::Placer, restore_hooks::RestoreHookScan};
 use crate::identity::HolderId;
 
 /// The volatile state of this module. A new leader rebuilds or forgets all of it.
 pub struct Lifecycle {
-    directory: ShardDirectory,
+    placer: Placer,
     modules: Modules,
     restore_hook_scan: RestoreHookScan,
     /// The components whose last migration under their running module failed.
@@ -43,7 +44,7 @@ impl Lifecycle {
     /// `seed` varies the placement of new components.
     pub fn new(seed: u64) -> Self {
         Self {
-            directory: ShardDirectory::new(seed),
+            placer: Placer::new(seed),
             modules: Modules::default(),
             restore_hook_scan: RestoreHookScan::default(),
             failed_migrations: FxHashSet::default(),
@@ -51,14 +52,9 @@ impl Lifecycle {
         }
     }
 
-    /// Each shard comes with whether it is dedicated.
-    pub fn set_shards(&mut self, shards: impl IntoIterator<Item = (ShardId, bool)>) {
-        self.directory.set_shards(shards);
-    }
-
     /// The shards that can host components.
     pub fn get_shards(&self) -> &BTreeSet<ShardId> {
-        self.directory.get_shards()
+        self.placer.get_shards()
     }
 
     /// If so, the slice must end, so that the clock is read.

@@ -38,15 +38,8 @@ impl Kernel {
         for ModuleUseKey(module) in self.store.load_table() {
             self.adjust_module_use(module, 0);
         }
-        // The previous leader may have written only some of a module's chunks.
         for module in self.lifecycle.modules.list_unneeded_modules() {
-            if self.read_module(module).is_none() {
-                self.delete_module(module);
-            }
-        }
-        // It may also have been retaining one. The timer deletes those that nothing asks for again.
-        if let Some(&module) = self.lifecycle.modules.list_unneeded_modules().first() {
-            self.retain_dry_run_module(module);
+            self.lifecycle.modules.retain_module(module);
         }
     }
 
@@ -55,13 +48,19 @@ impl Kernel {
         if let Some(result) = self.lifecycle.modules.request_module(hash, waiter) {
             return result;
         }
-        if self.store.get(ModuleUseKey(hash)).is_none() {
-            self.outputs.push(Some(Output::FetchModule(hash)));
-        } else if let ModuleStatus::Ready(module) = self.engine.get_module_status(hash) {
-            self.finish_module(hash, module);
-        } else {
-            let wasm = self.read_module(hash);
-            self.receive_module(hash, wasm);
+        match self.store.get(ModuleUseKey(hash)).copied() {
+            None => self.outputs.push(Some(Output::FetchModule(hash))),
+            Some(1..) if let ModuleStatus::Ready(module) = self.engine.get_module_status(hash) => {
+                self.finish_module(hash, module)
+            }
+            Some(use_count) => match self.read_module(hash) {
+                // The previous leader wrote only some of its chunks.
+                None if use_count == 0 => {
+                    self.delete_module_rows(hash);
+                    self.outputs.push(Some(Output::FetchModule(hash)));
+                }
+                wasm => self.receive_module(hash, wasm),
+            },
         }
         self.load_module(hash, waiter)
     }
@@ -78,21 +77,13 @@ impl Kernel {
         self.poll_compilation(hash, wasm);
     }
 
-    pub(super) fn retain_dry_run_module(&mut self, hash: ModuleHash) {
-        let retention_end = self.lifecycle.modules.retain_module(hash, self.now.monotonic);
-        self.wake_task_at(MODULE_TASK, retention_end);
-    }
-
     pub(crate) fn run_module_step(&mut self) -> TaskState {
-        if self.lifecycle.modules.expire_retention(self.now.monotonic) {
-            self.delete_unused_modules();
-        }
         for (hash, stage) in self.lifecycle.modules.list_unfinished_modules() {
             if let Stage::Compiling { wasm } = stage {
                 self.poll_compilation(hash, wasm);
             }
         }
-        TaskState::from_deadline(self.lifecycle.modules.get_retention_end())
+        TaskState::Idle
     }
 
     fn poll_compilation(&mut self, hash: ModuleHash, wasm: Bytes) {
@@ -174,26 +165,22 @@ impl Kernel {
     }
 
     /// Withdraws the module requests of `component`, whose lanes ask again for what they still
-    /// need, and deletes the modules that nothing uses or awaits.
+    /// need, and deletes the modules that nothing uses, retains or awaits.
     pub(crate) fn prune_modules(&mut self, component: HolderId) {
         self.scheduler.wake_component(component);
         self.lifecycle.modules.withdraw_requests(component);
-        self.delete_unused_modules();
-    }
-
-    fn delete_unused_modules(&mut self) {
         for hash in self.lifecycle.modules.list_unneeded_modules() {
             let is_starting = self.executions.yielded.values().any(
                 |delivery| matches!(&delivery.purpose, Purpose::Start(plan) if plan.module == hash),
             );
             if !is_starting {
-                self.delete_module(hash);
+                self.lifecycle.modules.remove_module(hash);
+                self.delete_module_rows(hash);
             }
         }
     }
 
-    fn delete_module(&mut self, hash: ModuleHash) {
-        self.lifecycle.modules.remove_module(hash);
+    fn delete_module_rows(&mut self, hash: ModuleHash) {
         self.store.delete(ModuleUseKey(hash));
         (0..MAX_CHUNK_COUNT).for_each(|index| self.store.delete(ModuleChunkKey(hash, index)));
     }

@@ -1,8 +1,6 @@
 //! The `Spawner` service. The sender's shard chooses the placement; the chosen shard treats the
 //! request as an upgrade from incarnation 0.
 
-use std::collections::BTreeSet;
-
 use vatwork_abi::{
     Rejection,
     services::{
@@ -30,40 +28,6 @@ use crate::{
 
 const MAX_LABEL_COUNT: usize = 64;
 
-/// The shards that components can be placed in.
-pub(super) struct ShardDirectory {
-    all_shards: BTreeSet<ShardId>,
-    /// The shards that are not dedicated, in order.
-    shared_shards: Vec<ShardId>,
-    turn: u64,
-}
-
-impl ShardDirectory {
-    pub fn new(seed: u64) -> Self {
-        Self { all_shards: BTreeSet::new(), shared_shards: Vec::new(), turn: seed }
-    }
-
-    pub fn set_shards(&mut self, shards: impl IntoIterator<Item = (ShardId, bool)>) {
-        *self = Self::new(self.turn);
-        for (shard, is_dedicated) in shards {
-            if shard != ShardId::CONTROL && self.all_shards.insert(shard) && !is_dedicated {
-                self.shared_shards.push(shard);
-            }
-        }
-        self.shared_shards.sort_unstable();
-    }
-
-    pub fn get_shards(&self) -> &BTreeSet<ShardId> {
-        &self.all_shards
-    }
-
-    fn select_shard(&mut self) -> Option<ShardId> {
-        self.turn = self.turn.wrapping_add(1);
-        let index = self.turn.checked_rem(self.shared_shards.len() as u64)?;
-        Some(self.shared_shards[index as usize])
-    }
-}
-
 fn decode_spawn_request(message: &Message) -> Result<SpawnArguments, Rejection<Identity>> {
     if message.method != services::SPAWN {
         return Err(create_no_such_method("Spawner", &message.method));
@@ -85,11 +49,9 @@ impl Kernel {
     ) -> Result<ShardId, Rejection<Identity>> {
         let placement = decode_spawn_request(request)?.placement;
         match placement {
-            Placement::Any => Ok(self.lifecycle.directory.select_shard().unwrap_or(self.shard)),
+            Placement::Any => Ok(self.select_shard()),
             Placement::Shard(shard) => Some(ShardId(shard))
-                .filter(|shard| {
-                    *shard == self.shard || self.lifecycle.directory.all_shards.contains(shard)
-                })
+                .filter(|shard| *shard == self.shard || self.lifecycle.get_shards().contains(shard))
                 .ok_or_else(|| create_failure(&ServiceError::UnknownShard { shard })),
         }
     }
@@ -125,7 +87,8 @@ impl Kernel {
     }
 
     /// The first `start` of `component` has committed or failed.
-    pub(super) fn release_spawn_charge(&mut self, component: HolderId) {
+    pub(super) fn end_spawn(&mut self, component: HolderId) {
+        self.record_start_end(component);
         self.find_spawn_charge(component).into_iter().for_each(|charge| self.remove_charge(charge));
     }
 
@@ -188,6 +151,7 @@ impl Kernel {
     }
 
     pub(super) fn prepare_spawn(&mut self, component: HolderId) {
+        self.record_start_attempt(component);
         let member = self.store.get(TreeMemberKey(component)).cloned();
         if let Some(Err(message)) = member.map(|member| self.check_ancestors_live(&member.ancestry))
         {

@@ -28,6 +28,7 @@ impl Kernel {
         let incarnation = self.store.get_component(component).incarnation;
         self.record_final_traps(component, incarnation);
         let row = self.store.get_component_mut(component);
+        self.lifecycle.modules.retain_module(row.module);
         for module in [Some(row.module), row.previous_module.take()].into_iter().flatten() {
             self.adjust_module_use(module, -1);
         }

@@ -91,8 +91,8 @@ impl Kernel {
         let Poll::Ready(module) = self.load_module(hash, component) else {
             return self.scheduler.block_lane(component, Lane::Admin);
         };
-        if options.dry_run {
-            self.retain_dry_run_module(hash);
+        if options.dry_run && module.is_ok() {
+            self.lifecycle.modules.retain_module(hash);
         }
         if module.is_ok() && self.delay_premature_admin_request(component) {
             return;
@@ -196,7 +196,7 @@ impl Kernel {
         self.update_restore_hook(component, &version.manifest);
         self.store_description(component, version, &plan.descriptions);
         if self.store.find_component(component).is_none() {
-            self.release_spawn_charge(component);
+            self.end_spawn(component);
         }
         let row = self.store.get_component_mut(component);
         let old_module = std::mem::replace(&mut row.module, plan.module);
@@ -232,7 +232,7 @@ impl Kernel {
         if is_spawn {
             self.store.delete(ComponentKey(component));
             self.names.remove_holder(component);
-            self.release_spawn_charge(component);
+            self.end_spawn(component);
             self.remove_tree_member(component);
         } else if !is_dry_run {
             self.append_history(component, module, None, Some(truncate_text(error.to_string())));

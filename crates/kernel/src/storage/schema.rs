@@ -127,7 +127,7 @@ define_tables! {
     /// The schema version, the newest epoch and the bounds of the shard-wide queues.
     0 Resident header: HeaderKey(unit: ()) => ShardHeader;
 
-    /// The chunks of each module that a component runs or can roll back to.
+    /// The chunks of each module that a component runs or can roll back to, and of a few recent others.
     1 Lazy module_chunks: ModuleChunkKey(module: ModuleHash, chunk_index: u64) => Bytes;
     /// How many components run a stored module or can roll back to it. Written with its first chunk.
     2 Lazy module_uses: ModuleUseKey(module: ModuleHash) => u64;

@@ -17,6 +17,7 @@ mod large_values;
 mod lost_shards;
 mod overload;
 mod pending_commands;
+mod placement;
 mod progress;
 mod promise_cycles;
 mod random_faults;

@@ -1,6 +1,6 @@
 //! Resends a session's commands after refusals and failovers, as a client library does.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use vatwork_types::{TraceId, request::*, session::*};
 
@@ -39,6 +39,19 @@ impl PendingCommands {
             true
         });
         has_refusal
+    }
+
+    /// Runs the cluster for the longest `retry_after_ms` among the refusals.
+    pub fn wait_for_retry_time(&self, client: &mut Client) {
+        let delays =
+            self.0.values().map(|(_, request_id)| match client.find_final_response(*request_id) {
+                Some(Response::Refused(RequestError::Overloaded { retry_after_ms, .. })) => {
+                    *retry_after_ms
+                }
+                _ => 0,
+            });
+        let delay_ms = delays.max().unwrap_or(0);
+        client.run_for(Duration::from_millis(delay_ms.into()));
     }
 
     pub fn is_empty(&self) -> bool {

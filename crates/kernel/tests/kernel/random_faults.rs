@@ -106,6 +106,7 @@ impl Simulation {
     fn finish_commands(&mut self) {
         let is_finished = (0..10).any(|_| {
             self.client.run_until_idle();
+            self.commands.wait_for_retry_time(&mut self.client);
             !self.commands.resend_commands(&mut self.client, false)
         });
         assert!(is_finished, "an idle cluster keeps refusing commands");

@@ -135,23 +135,23 @@ fn caller_in_another_shard_is_answered_however_much_the_manifests_differ() {
 }
 
 #[test]
-fn module_of_a_dry_run_is_kept_for_the_next_one_and_then_deleted() {
+fn dry_run_leaves_only_its_module_and_the_next_one_needs_no_registry() {
     let mut client = Client::new(1);
     let component = client.spawn_service(1);
-    let mut manifest = create_service_manifest(1);
-    manifest.version = "next".into();
-    let module = client.engine.register_module(manifest, run_service);
-    let initial = release_and_audit(&mut client, &[]);
+    let module = client.engine.register_module(create_service_manifest(1), run_service);
+    let mut expected = release_and_audit(&mut client, &[]);
+    expected.table_row_counts.extend([("module_uses", 2), ("module_chunks", 2)]);
+    expected.row_count += 2;
 
     let mut dry_run = create_upgrade(module, ());
     dry_run.options.dry_run = true;
-    for changes_leader in [false, true] {
+    for changes_leader in [false, true, false] {
         assert!(client.try_call(component.admin, UPGRADE, &dry_run).is_ok());
-        assert_eq!(client.audit_state().table_row_counts["module_uses"], 2);
+        client.is_registry_down = true;
         if changes_leader {
             client.restart_leader(1);
         }
-        assert_eq!(release_and_audit(&mut client, &[]), initial);
+        assert_eq!(release_and_audit(&mut client, &[]), expected);
     }
 }
 
@@ -276,7 +276,8 @@ fn module_is_not_stored_for_a_component_that_exited_while_it_compiled() {
     client.submit_command(create_call(admin, UPGRADE, create_upgrade(module, ())));
     client.call_method::<()>(root, "flood_and_exit", (root, 0));
     client.run_until_idle();
-    assert_eq!(client.audit_state().table_row_counts.get("module_chunks"), None);
+    // The module that it ran is retained.
+    assert_eq!(client.audit_state().table_row_counts["module_chunks"], 1);
 }
 
 #[test]

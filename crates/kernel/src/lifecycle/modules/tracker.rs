@@ -4,18 +4,17 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
     task::Poll,
-    time::Duration,
 };
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use vatwork_abi::{ModuleHash, services::ServiceError};
-use vatwork_types::{MonotonicTime, engine::GuestModule};
+use vatwork_types::engine::GuestModule;
 
 use crate::identity::HolderId;
 
-/// The dry runs of a rollout then store their module once in each shard, not once for each batch.
-const DRY_RUN_RETENTION: Duration = Duration::from_secs(1);
+/// This many modules stay stored for the next spawn or dry run, which then needs neither the registry nor the log.
+const MAX_RETAINED_COUNT: usize = 32;
 
 pub type ModuleResult = Result<Rc<dyn GuestModule>, ServiceError>;
 
@@ -50,8 +49,9 @@ pub struct Modules {
     unused: BTreeSet<ModuleHash>,
     /// Errors that their waiters have yet to receive.
     failures: BTreeMap<(HolderId, ModuleHash), ServiceError>,
-    /// The module of the latest dry run, which is not deleted before this time.
-    retained: Option<(ModuleHash, MonotonicTime)>,
+    /// The modules of the latest exits and dry runs, each with the number of its latest one.
+    retained: FxHashMap<ModuleHash, u64>,
+    retention_count: u64,
 }
 
 impl Modules {
@@ -128,24 +128,19 @@ impl Modules {
         };
     }
 
-    /// Replaces the retained module. Returns when its retention ends.
-    pub fn retain_module(&mut self, hash: ModuleHash, now: MonotonicTime) -> MonotonicTime {
-        self.retained.insert((hash, now + DRY_RUN_RETENTION)).1
-    }
-
-    pub fn get_retention_end(&self) -> Option<MonotonicTime> {
-        self.retained.map(|(_, time)| time)
-    }
-
-    /// Returns whether a retention has ended.
-    pub fn expire_retention(&mut self, now: MonotonicTime) -> bool {
-        self.retained.take_if(|(_, time)| *time <= now).is_some()
+    /// Ends the oldest retention if there are too many.
+    pub fn retain_module(&mut self, hash: ModuleHash) {
+        self.retention_count += 1;
+        self.retained.insert(hash, self.retention_count);
+        if self.retained.len() > MAX_RETAINED_COUNT {
+            let oldest_number = self.retained.values().copied().min();
+            self.retained.retain(|_, number| Some(*number) != oldest_number);
+        }
     }
 
     /// The stored modules that are neither used, retained nor awaited.
     pub fn list_unneeded_modules(&self) -> Vec<ModuleHash> {
-        let retained_hash = self.retained.map(|(hash, _)| hash);
-        let is_unneeded = |hash: &_| Some(*hash) != retained_hash && !self.is_awaited(*hash);
+        let is_unneeded = |hash: &_| !self.retained.contains_key(hash) && !self.is_awaited(*hash);
         self.unused.iter().copied().filter(is_unneeded).collect()
     }
 }
@@ -179,17 +174,18 @@ mod tests {
 
     #[test]
     fn module_is_needed_while_it_is_used_awaited_or_retained() {
-        let (mut modules, now) = (Modules::default(), MonotonicTime(0));
+        let mut modules = Modules::default();
         modules.set_use_count(HASH, 1);
         assert_eq!(modules.list_unneeded_modules(), []);
         modules.set_use_count(HASH, 0);
         modules.request_module(HASH, WAITERS[0]);
         assert_eq!(modules.list_unneeded_modules(), []);
         modules.withdraw_requests(WAITERS[0]);
-        let retention_end = modules.retain_module(HASH, now);
-        assert!(!modules.expire_retention(now));
-        assert_eq!(modules.list_unneeded_modules(), []);
-        assert!(modules.expire_retention(retention_end));
+        modules.retain_module(HASH);
+        for index in 0..MAX_RETAINED_COUNT as u8 {
+            assert_eq!(modules.list_unneeded_modules(), []);
+            modules.retain_module(ModuleHash([2 + index; 32]));
+        }
         assert_eq!(modules.list_unneeded_modules(), [HASH]);
     }
 }

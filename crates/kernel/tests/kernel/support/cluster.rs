@@ -101,6 +101,8 @@ pub struct Cluster {
     pub frames: VecDeque<(u32, u32, Bytes)>,
     /// Frames from each source to each destination here are lost.
     pub broken_links: BTreeSet<(u32, u32)>,
+    /// While this is set, a request for a module is never answered.
+    pub is_registry_down: bool,
     pub responses: BTreeMap<u64, Vec<Response>>,
     pub traffic: Traffic,
     pub(super) forced_recovery_counts: BTreeMap<u32, u64>,
@@ -120,6 +122,7 @@ impl Cluster {
             shards,
             frames,
             broken_links,
+            is_registry_down: false,
             responses,
             traffic,
             config,
@@ -206,6 +209,7 @@ impl Cluster {
                 Output::RecordActions(_, batch) => {
                     shard.kernel.handle_recorded_actions(batch.get_last_key())
                 }
+                Output::FetchModule(_) if self.is_registry_down => {}
                 Output::FetchModule(module) => {
                     shard.kernel.handle_module(self.now, module, self.engine.find_bytes(module));
                 }
