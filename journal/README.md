@@ -169,6 +169,7 @@ open bugs.
 - [Timers and proofs waited for later, unrelated work](bugs/barrier-starvation.md)
 - [A rollout starts a batch after its abort](bugs/batch-starts-after-abort.md)
 - [A full pipe on standard error stopped upgrades](bugs/blocked-log-output.md)
+- [`cluster recover` returned without recovering a shard](bugs/bootstrapping-founder-counts-as-intact.md)
 - [Returning voters fence a follower of the history that fences them](bugs/both-histories-fenced.md)
 - [`migrate` fails for one type under two boxed wrappers](bugs/boxed-default-blocks-migrate.md)
 - [`vatwork call` hid its effect if its output failed](bugs/call-output-failure.md)
@@ -185,6 +186,7 @@ open bugs.
 - [A closed pipe makes the next rollback do nothing](bugs/closed-pipe-repeats-rollback.md)
 - [Closing a session deleted its idempotency keys](bugs/closed-session-lost-keys.md)
 - [Closed HTTP sessions filled a client's session limit](bugs/closed-sessions-at-limit.md)
+- [Two joining nodes waited 120 s for each other's machine code](bugs/code-request-cycle.md)
 - [A flag confirmed changed constant defaults](bugs/confirmed-constant-defaults.md)
 - [A Rust client of release 0.2 read a key's conflict as a lost shard](bugs/conflict-reads-as-lost-shard.md)
 - [The manual contradicted itself, or promised less than the requirements](bugs/contradictions-in-the-manual.md)

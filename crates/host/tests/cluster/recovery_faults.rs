@@ -1,9 +1,10 @@
 //! Forced recoveries while lost nodes return and remaining ones fail. The simulator's commit log
 //! asserts throughout that no history commits after a later one has begun.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use rand::{Rng, seq::IteratorRandom};
+use vatwork_host::HostConfig;
 use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
@@ -16,7 +17,7 @@ use crate::{
     client::Counter,
     forced_recovery::{assert_refused, create_nodes},
     leases::partition_nodes,
-    setup::{start_cluster, start_configured_cluster},
+    setup::{create_cluster, start_cluster, start_configured_cluster},
 };
 
 const SHARD: ShardId = ShardId(2);
@@ -266,6 +267,30 @@ fn repeated_command_finishes_despite_power_losses_at_any_step() {
         cluster.recover_cluster(NodeId(10), &lost_nodes).unwrap();
         counter.reopen_session(&mut cluster, NodeId(10));
         counter.verify_increments(&mut cluster);
+        cluster.wait_until_healthy();
+    }
+}
+
+#[test]
+fn recovery_includes_a_shard_whose_wiped_founders_begin_to_bootstrap_it() {
+    // The delay varies the phase between the workers' summaries and the surveys.
+    for (node, delay_ms) in (1..=3).cycle().map(NodeId).zip((0..150).step_by(10)) {
+        let mut cluster = create_cluster(3, |_| {}, |engine| Rc::new(engine));
+        cluster.poll_condition(Duration::from_millis(1), |cluster| {
+            cluster.processes.values().all(|process| process.host.is_ready())
+        });
+        assert!(cluster.get_map().shards.values().any(|placement| placement.is_forming()));
+        for wiped_node in create_nodes([1, 2]) {
+            cluster.kill_node(wiped_node);
+            cluster.disks.remove(&wiped_node);
+        }
+        for wiped_node in create_nodes([1, 2]) {
+            cluster.run_for(Duration::from_millis(delay_ms));
+            let config = HostConfig { worker_count: 2, ..cluster.create_config(wiped_node) };
+            cluster.start_configured_node(config);
+        }
+        cluster.run_for(Duration::from_secs(4));
+        cluster.recover_cluster(node, &BTreeSet::new()).unwrap();
         cluster.wait_until_healthy();
     }
 }

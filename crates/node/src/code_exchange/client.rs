@@ -2,51 +2,33 @@
 
 use std::{
     io,
-    sync::{Arc, Mutex},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use vatwork_engine::{COMPILER_FINGERPRINT, CodeKey, CodeSource, WasmProvider};
 use vatwork_types::{NodeId, cluster_map::ClusterMap};
 
-use super::{protocol::*, tree::SourceTree};
+use super::{protocol::*, tree::TreePosition};
 use crate::peer::{Authenticator, refuse_peer};
 
 /// A parent that is silent for this long is abandoned.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Exceeds the longest compilation. It also ends a cycle of requests made under different maps.
+/// Exceeds the longest compilation.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) struct CodeClient {
     authenticator: Arc<Authenticator>,
-    map: Mutex<Arc<ClusterMap>>,
+    pub(super) position: TreePosition,
 }
 
 impl CodeClient {
     pub(crate) fn new(authenticator: Arc<Authenticator>) -> Self {
-        Self { authenticator, map: Mutex::default() }
+        Self { position: TreePosition::new(authenticator.get_local_node()), authenticator }
     }
 
     pub(crate) fn set_cluster_map(&self, map: Arc<ClusterMap>) {
-        *self.map.lock().expect("no holder panics") = map;
-    }
-
-    fn get_cluster_map(&self) -> Arc<ClusterMap> {
-        self.map.lock().expect("no holder panics").clone()
-    }
-
-    /// A certificate is not enough, because a removed node keeps its own.
-    pub(super) fn check_member(&self, peer: NodeId) -> io::Result<()> {
-        match self.get_cluster_map().nodes.contains_key(&peer) {
-            true => Ok(()),
-            false => Err(refuse_peer(format!("node={peer} is not in the cluster"))),
-        }
-    }
-
-    /// Whether `peer` may ask this node, without this node's own request returning to `peer`.
-    pub(super) fn is_upstream_of(&self, peer: NodeId) -> bool {
-        let tree = SourceTree::from_map(&self.get_cluster_map());
-        tree.get_rank(self.authenticator.get_local_node()) < tree.get_rank(peer)
+        self.position.set_map(map);
     }
 
     fn request_artifact(
@@ -55,7 +37,6 @@ impl CodeClient {
         key: CodeKey,
         get_wasm: &mut WasmProvider<'_>,
     ) -> io::Result<Vec<u8>> {
-        let deadline = Instant::now() + REQUEST_TIMEOUT;
         let mut stream = self.authenticator.connect_blocking(
             parent,
             address,
@@ -66,34 +47,68 @@ impl CodeClient {
             return Err(refuse_peer("the peer has another compiler or processor"));
         }
         send_bytes(&mut stream, &key.0)?;
-        while Instant::now() < deadline {
-            match read_array(&mut stream)? {
-                [PENDING_TAG] => {}
-                [MODULE_REQUEST_TAG] => {
-                    self.check_member(parent)?;
-                    send_blob(&mut stream, &get_wasm().ok_or(io::ErrorKind::NotFound)?)?;
-                }
-                [ARTIFACT_TAG] => {
-                    let artifact = read_blob(&mut stream)?;
-                    return self.check_member(parent).map(|()| artifact);
-                }
-                [tag] => return Err(refuse_peer(format!("unknown tag={tag}"))),
-            }
-        }
-        Err(io::ErrorKind::TimedOut.into())
+        receive_artifact(&mut stream, &self.position, parent, get_wasm)
     }
+}
+
+/// Invariant: a node waits only for one that ranks before it in its current map. Two requests that
+/// began under different maps can wait for each other, but only until both nodes have the same map.
+fn receive_artifact(
+    stream: &mut (impl io::Read + io::Write),
+    position: &TreePosition,
+    parent: NodeId,
+    get_wasm: &mut WasmProvider<'_>,
+) -> io::Result<Vec<u8>> {
+    let deadline = Instant::now() + REQUEST_TIMEOUT;
+    while Instant::now() < deadline {
+        match read_array(stream)? {
+            [PENDING_TAG] if position.compare_rank(parent).is_gt() => {}
+            [PENDING_TAG] => return Err(refuse_peer("the peer no longer ranks before this node")),
+            [MODULE_REQUEST_TAG] => {
+                position.check_member(parent)?;
+                send_blob(stream, &get_wasm().ok_or(io::ErrorKind::NotFound)?)?;
+            }
+            [ARTIFACT_TAG] => {
+                let artifact = read_blob(stream)?;
+                return position.check_member(parent).map(|()| artifact);
+            }
+            [tag] => return Err(refuse_peer(format!("unknown tag={tag}"))),
+        }
+    }
+    Err(io::ErrorKind::TimedOut.into())
 }
 
 impl CodeSource for CodeClient {
     fn fetch_artifact(&self, key: CodeKey, get_wasm: &mut WasmProvider<'_>) -> Option<Vec<u8>> {
-        let (map, start_time) = (self.get_cluster_map(), Instant::now());
-        let peer = SourceTree::from_map(&map).find_parent(self.authenticator.get_local_node())?;
-        let result = self.request_artifact((peer, &map.nodes[&peer].peer_address), key, get_wasm);
+        let ((peer, address), start_time) = (self.position.find_parent()?, Instant::now());
+        let result = self.request_artifact((peer, &address), key, get_wasm);
         let duration = start_time.elapsed();
         match &result {
             Ok(_) => tracing::info!(%peer, %key, ?duration, "received machine code"),
             Err(error) => tracing::info!(%peer, %key, %error, "no machine code; compiling here"),
         }
         result.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::tree::tests::create_map, *};
+
+    #[test]
+    fn request_ends_once_the_map_ranks_the_pending_parent_after_this_node() {
+        let (position, mut map) = (TreePosition::new(NodeId(5)), create_map(5));
+        position.set_map(Arc::new(map.clone()));
+        let (parent, _) = position.find_parent().unwrap();
+        let receive_late_artifact = || {
+            let mut stream = io::Cursor::new(vec![PENDING_TAG, ARTIFACT_TAG, 0, 0, 0, 1, 42]);
+            receive_artifact(&mut stream, &position, parent, &mut || None)
+        };
+        assert_eq!(receive_late_artifact().unwrap(), [42]);
+
+        // The parent gets a leadership, and so would now ask this node.
+        map.shards.values_mut().for_each(|placement| placement.preferred_leader = parent);
+        position.set_map(Arc::new(map));
+        assert!(receive_late_artifact().unwrap_err().to_string().contains("no longer ranks"));
     }
 }

@@ -60,8 +60,8 @@ impl CodeServer {
 
     /// This thread sends the keepalives, so that they do not depend on a low-priority one.
     fn serve_request(&self, peer: NodeId, mut stream: Stream) -> io::Result<()> {
-        self.client.check_member(peer)?;
-        if !self.client.is_upstream_of(peer) {
+        self.client.position.check_member(peer)?;
+        if self.client.position.compare_rank(peer).is_ge() {
             return Err(refuse_peer("the peer does not rank after this node"));
         }
         send_bytes(&mut stream, &*COMPILER_FINGERPRINT)?;
@@ -86,7 +86,7 @@ impl CodeServer {
                 }
             }
         })?;
-        self.client.check_member(peer)?;
+        self.client.position.check_member(peer)?;
         send_bytes(&mut *lock_stream(), &[ARTIFACT_TAG])?;
         send_blob(&mut *lock_stream(), &artifact)
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use vatwork_control::{ControlPlan, NodeAnswer, ReplicaLog, Survey};
 use vatwork_replication::get_history_number;
-use vatwork_types::{NodeId, Now, request::Request};
+use vatwork_types::{NodeId, Now, request::Request, status::ReplicaRole};
 
 use crate::{Host, count_ticks, wire::PeerMessage};
 
@@ -90,6 +90,8 @@ impl Host {
 
     fn create_survey_answer(&mut self) -> NodeAnswer {
         let mut summary = self.workers.get_summary();
+        // A wiped founder lists the initial voters until a peer refuses its bootstrap, but has no log.
+        summary.replicas.retain(|replica| replica.role != ReplicaRole::Bootstrapping);
         let replicas = summary.replicas.into_iter().map(|replica| {
             let log = ReplicaLog {
                 history_number: get_history_number(replica.term),
