@@ -339,6 +339,22 @@ fn disk_view_finds_damage_that_the_running_store_hides() {
 }
 
 #[test]
+fn disk_view_reads_only_its_own_checkpoint_and_removes_it() {
+    let model = MemoryState::default();
+    let directory = create_layered_store(&model);
+    let state = RocksState::open(directory.path(), OpenMode::Existing, STATE_OPTIONS).unwrap();
+    let checkpoint = directory.path().join("checkpoint");
+    // A crash has left this.
+    fs::create_dir(&checkpoint).unwrap();
+    fs::write(checkpoint.join("CURRENT"), "MANIFEST-0\n").unwrap();
+    let view = state.open_disk_view().unwrap();
+    list_tables(directory.path()).into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    assert_eq!(salvage_shards(&view, &model), 3);
+    drop(view);
+    assert!(!checkpoint.exists());
+}
+
+#[test]
 fn prefetched_snapshot_stops_at_damage_and_the_store_keeps_serving() {
     let (model, shard) = (MemoryState::default(), TABLE_SHARDS[0]);
     let directory = create_layered_store(&model);

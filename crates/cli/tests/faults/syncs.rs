@@ -31,7 +31,7 @@ fn start_with_shim(node_count: u32) -> (TempDir, Fixture) {
     (directory, fixture)
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct FileHistory {
     synced_size: u64,
     /// The offset and length of each.
@@ -53,14 +53,15 @@ fn read_journal(shim_directory: &Path) -> BTreeMap<u64, FileHistory> {
     histories
 }
 
-fn discard_unsynced_data(directory: &Path, histories: &mut BTreeMap<u64, FileHistory>) {
+fn discard_unsynced_data(directory: &Path, histories: &BTreeMap<u64, FileHistory>) {
     for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
         let metadata = entry.metadata().unwrap();
         if metadata.is_dir() {
             discard_unsynced_data(&entry.path(), histories);
             continue;
         }
-        let history = histories.remove(&metadata.ino()).unwrap_or_default();
+        // A table that the scrub is reading has two links.
+        let history = histories.get(&metadata.ino()).cloned().unwrap_or_default();
         let file = File::options().write(true).open(entry.path()).unwrap();
         for (offset, length) in history.unsynced_overwrites {
             file.write_all_at(&vec![0; length as usize], offset).unwrap();
@@ -71,9 +72,9 @@ fn discard_unsynced_data(directory: &Path, histories: &mut BTreeMap<u64, FileHis
 
 /// Every node must be stopped.
 fn verify_synced_data(shim_directory: &Path, fixture: Fixture) {
-    let mut histories = read_journal(shim_directory);
+    let histories = read_journal(shim_directory);
     for node in fixture.cluster.get_node_ids() {
-        discard_unsynced_data(&fixture.cluster.get_store_directory(node), &mut histories);
+        discard_unsynced_data(&fixture.cluster.get_store_directory(node), &histories);
     }
     fixture.cluster.start_all_nodes().unwrap();
     fixture.verify_history();

@@ -2,8 +2,9 @@
 
 use std::{
     fs::{self, File},
+    io::{self, Read},
     ops::ControlFlow,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -22,6 +23,8 @@ const MAX_OPEN_TABLE_COUNT: i32 = 64;
 const INDEX_CACHE_BYTES: usize = 1 << 20;
 /// A disk view may see the free space fall by this much, or by a quarter of the available space.
 const MIN_PINNED_BYTES: u64 = 8 << 20;
+/// In the database's directory. A read-only instance of a running database has undefined behavior.
+const CHECKPOINT_DIRECTORY_NAME: &str = "checkpoint";
 
 /// The rows of a state store, either as its process sees them or as its files hold them.
 pub struct StateView {
@@ -29,8 +32,9 @@ pub struct StateView {
     pinned_files: Option<PinnedFiles>,
 }
 
-/// While it exists, the database deletes no obsolete file.
+/// While it exists, the database deletes no obsolete file. Dropping it removes the checkpoint.
 struct PinnedFiles {
+    checkpoint_directory: PathBuf,
     database: Arc<DB>,
     /// The free disk space below which the view is to be dropped.
     min_free_bytes: u64,
@@ -38,6 +42,8 @@ struct PinnedFiles {
 
 impl Drop for PinnedFiles {
     fn drop(&mut self) {
+        // If this fails, the next view repeats it.
+        _ = fs::remove_dir_all(&self.checkpoint_directory);
         if let Err(error) = self.database.enable_file_deletions() {
             tracing::error!(%error, "cannot resume the deletion of obsolete table files");
         }
@@ -52,7 +58,7 @@ impl RocksState {
 
     /// The flushed rows, read from the device and without the block cache: what a restart would
     /// find. It keeps obsolete files on the disk, so drop it within seconds, and
-    /// as soon as it [exceeds its budget](StateView::exceeds_space_budget).
+    /// as soon as it [exceeds its budget](StateView::exceeds_space_budget). At most one can exist.
     pub fn open_disk_view(&self) -> Result<StateView, OpenError> {
         let (database, directory) = (self.get_database(), self.get_database().path());
         database.disable_file_deletions().map_err(|error| convert_error(directory, error))?;
@@ -60,11 +66,16 @@ impl RocksState {
             let budget_bytes = (space.get_available_bytes() / 4).max(MIN_PINNED_BYTES);
             space.get_free_bytes().saturating_sub(budget_bytes)
         });
-        let pinned_files = Some(PinnedFiles { database: database.clone(), min_free_bytes });
+        let checkpoint = directory.join(CHECKPOINT_DIRECTORY_NAME);
+        let pinned_files = Some(PinnedFiles {
+            checkpoint_directory: checkpoint.clone(),
+            database: database.clone(),
+            min_free_bytes,
+        });
         let newest_table = find_newest_table(database)?;
-        evict_metadata_files(directory);
+        create_checkpoint(directory, &checkpoint)?;
         let has_direct_reads = open_direct(&directory.join("CURRENT")).is_some();
-        let view = StateView { pinned_files, ..StateView::open(directory, has_direct_reads)? };
+        let view = StateView { pinned_files, ..StateView::open(&checkpoint, has_direct_reads)? };
         // A truncated manifest is a valid older one.
         if find_newest_table(&view.database)? < newest_table.min(find_newest_table(database)?) {
             let message = format!("the manifest ends before table={newest_table:?}");
@@ -80,15 +91,45 @@ fn find_newest_table(database: &DB) -> Result<Option<u64>, OpenError> {
     Ok(files.iter().filter_map(|file| parse_number(&file.name)).max())
 }
 
-/// RocksDB reads these through the page cache, whatever its options.
-fn evict_metadata_files(directory: &Path) {
-    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
-        let name = entry.file_name();
-        if name == "CURRENT" || name.as_encoded_bytes().starts_with(b"MANIFEST") {
-            // A failure only leaves the cached copy to be verified.
-            _ = File::open(entry.path()).and_then(|file| evict_cached_pages(&file));
+/// Copies the metadata files as the device has them, and links the tables. RocksDB's own checkpoint
+/// would rewrite `CURRENT` and fail at a missing table, which the view must attribute to its shards.
+fn create_checkpoint(directory: &Path, checkpoint: &Path) -> Result<(), OpenError> {
+    let mut has_read_failed = false;
+    let mut copy_file = |path: &Path, target: &Path| {
+        let (mut file, mut contents) = (File::open(path)?, Vec::new());
+        // A failure only leaves the cached copy to be verified.
+        _ = evict_cached_pages(&file);
+        file.read_to_end(&mut contents).inspect_err(|_| has_read_failed = true)?;
+        fs::write(target, contents)
+    };
+    let mut add_files = || {
+        _ = fs::remove_dir_all(checkpoint);
+        fs::create_dir(checkpoint)?;
+        // In this order, every file exists before the one that names it is read.
+        for name_part in ["CURRENT", "MANIFEST-", ".sst"] {
+            for entry in fs::read_dir(directory)? {
+                let name = entry?.file_name();
+                let (path, target) = (directory.join(&name), checkpoint.join(&name));
+                let result = match name_part {
+                    _ if !name.to_string_lossy().contains(name_part) => continue,
+                    ".sst" => fs::hard_link(path, target),
+                    _ => copy_file(&path, &target),
+                };
+                // A deletion may have been in progress. The view reports a file that it lacks.
+                if result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+                    return result;
+                }
+            }
         }
-    }
+        Ok(())
+    };
+    add_files().map_err(|error| {
+        let (directory, message) = (directory.to_owned(), format!("cannot copy a file: {error}"));
+        match has_read_failed && error.raw_os_error() == Some(libc::EIO) {
+            true => OpenError::Damaged { directory, message },
+            false => OpenError::Unavailable { directory, message },
+        }
+    })
 }
 
 impl StateView {
