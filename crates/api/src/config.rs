@@ -1,7 +1,7 @@
 //! `client.toml`: how to reach and authenticate to one cluster.
 
 use std::{
-    fmt, fs,
+    fmt,
     io::{self, Write},
     path::{Path, PathBuf},
 };
@@ -30,7 +30,7 @@ pub enum ConfigError {
 
 impl ClientConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text = fs::read_to_string(path)
+        let text = crate::read_text_file(path)
             .map_err(|source| ConfigError::Read { path: path.to_owned(), source })?;
         Self::parse_text(&text)
             .and_then(|config| config.check_values().map(|()| config))

@@ -6,12 +6,14 @@ mod convert;
 mod frame;
 pub mod json;
 pub mod proto;
+mod text_file;
 pub mod token;
 mod topology;
 
 pub use config::*;
 pub use convert::MalformedMessage;
 pub use frame::*;
+pub use text_file::read_text_file;
 pub use topology::*;
 
 /// The DNS name in every node's certificate, which clients verify whatever address they dial.

@@ -372,7 +372,7 @@ fn build_cluster_file(
 }
 
 pub(crate) fn read_text_file(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read file={path:?}"))
+    vatwork_api::read_text_file(path).with_context(|| format!("cannot read file={path:?}"))
 }
 
 /// Durably creates each `(name, contents)` in `directory`, readable by the owner only.

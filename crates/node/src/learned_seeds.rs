@@ -25,7 +25,7 @@ pub(crate) struct LearnedSeeds {
 impl LearnedSeeds {
     pub(crate) fn load(config: &NodeConfig, cluster: &ClusterFile) -> Result<Self> {
         let path = config.data_dir.join(FILE_NAME);
-        let seeds = match fs::read_to_string(&path) {
+        let seeds = match vatwork_api::read_text_file(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(SeedList::default()),
             result => {
                 result.map_err(Error::from).and_then(|text| text.trim().parse().map_err(Error::msg))

@@ -11,7 +11,7 @@ use rustls::{
     server::WebPkiClientVerifier,
     version::TLS13,
 };
-use vatwork_api::{format_node_tls_name, token::derive_recovery_token};
+use vatwork_api::{format_node_tls_name, read_text_file, token::derive_recovery_token};
 use vatwork_types::NodeId;
 
 use crate::{NodeConfig, code_exchange::CODE_PROTOCOL_NAME};
@@ -67,8 +67,8 @@ impl TlsConfigs {
 }
 
 fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
-    PrivateKeyDer::from_pem_file(path)
-        .with_context(|| format!("cannot read private_key_file={path:?}"))
+    let read_key = || anyhow::Ok(PrivateKeyDer::from_pem_slice(read_text_file(path)?.as_bytes())?);
+    read_key().with_context(|| format!("cannot read private_key_file={path:?}"))
 }
 
 /// The token with which the holder of the node's private key can create other tokens.
@@ -178,9 +178,11 @@ fn read_roots(path: &Path) -> Result<RootCertStore> {
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read certificates from file={path:?}"))?;
+    let describe_failure = || format!("cannot read certificates from file={path:?}");
+    let text = read_text_file(path).with_context(describe_failure)?;
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(text.as_bytes())
+        .collect::<Result<_, _>>()
+        .with_context(describe_failure)?;
     ensure!(!certificates.is_empty(), "file={path:?} holds no PEM certificate");
     Ok(certificates)
 }
@@ -215,6 +217,18 @@ mod tests {
         });
         let expected = UnixTime::since_unix_epoch(get_expiry(200));
         assert_eq!(find_authority_expiry(node, &chain, &authorities), expected);
+    }
+
+    #[test]
+    fn pem_files_are_read_with_byte_order_marks_and_crlf() {
+        let identity = rcgen::generate_simple_self_signed([]).unwrap();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let convert_text = |text: String| format!("\u{feff}{}", text.replace('\n', "\r\n"));
+        std::fs::write(&file, convert_text(identity.cert.pem()).repeat(2)).unwrap();
+        assert_eq!(read_certificates(file.path()).unwrap(), vec![identity.cert.der().clone(); 2]);
+        std::fs::write(&file, convert_text(identity.signing_key.serialize_pem())).unwrap();
+        let key = read_private_key(file.path()).unwrap();
+        assert_eq!(key.secret_der(), identity.signing_key.serialize_der());
     }
 
     /// Counts from the year 2033.

@@ -213,7 +213,7 @@ pub fn load_key_config(node: &NodeConfig) -> Result<ClientConfig> {
     Ok(ClientConfig {
         endpoints: vec![node.client_address.to_string()],
         token: load_recovery_token(node)?,
-        ca_certificate: std::fs::read_to_string(ca_file)
+        ca_certificate: vatwork_api::read_text_file(ca_file)
             .with_context(|| format!("cannot read ca_certificate_file={ca_file:?}"))?,
     })
 }

@@ -5,7 +5,7 @@ pub mod address;
 pub mod cluster_file;
 
 use std::{
-    fs, io,
+    io,
     num::{NonZeroU8, NonZeroU16, NonZeroU32},
     path::{Path, PathBuf},
     time::Duration,
@@ -32,7 +32,7 @@ pub enum ConfigError {
 
 /// Reads one TOML file. A parse error quotes the offending line.
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
-    let text = fs::read_to_string(path)
+    let text = vatwork_api::read_text_file(path)
         .map_err(|cause| ConfigError::Unreadable { path: path.to_owned(), cause })?;
     toml::from_str(&text)
         .map_err(|error| ConfigError::Invalid { path: path.to_owned(), message: error.to_string() })
@@ -231,7 +231,7 @@ mod tests {
     fn load_text(text: &str, flags: NodeSettings) -> (PathBuf, Result<NodeConfig, ConfigError>) {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("node.toml");
-        fs::write(&path, text).unwrap();
+        std::fs::write(&path, text).unwrap();
         (directory.path().to_owned(), NodeConfig::load(Some(&path), flags))
     }
 
