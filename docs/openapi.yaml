@@ -61,7 +61,7 @@ paths:
                 required: [component, generation]
                 properties:
                   component: { type: string }
-                  generation: { type: integer }
+                  generation: { type: integer, format: int64 }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/sessions:
@@ -83,7 +83,7 @@ paths:
                 component:
                   type: string
                   description: Places the session in this component's shard, which makes calls to it faster.
-                idle_timeout_s: { type: integer, minimum: 1, maximum: 7776000, default: 3600 }
+                idle_timeout_s: { type: integer, format: int32, minimum: 1, maximum: 7776000, default: 3600 }
       responses:
         "200":
           description: The new session.
@@ -192,7 +192,7 @@ components:
       description: >-
         The Unix time, in milliseconds, of the first request with this Idempotency-Key. A repeat
         whose key may have expired since then gets no_stored_result instead of running again.
-      schema: { type: integer, minimum: 1000000000000, maximum: 9999999999999 }
+      schema: { type: integer, format: int64, minimum: 1000000000000, maximum: 9999999999999 }
   requestBodies:
     Arguments:
       description: The arguments by parameter name. At most 2 MiB. An empty body stands for {}.
@@ -207,7 +207,7 @@ components:
       headers:
         Vatwork-Trace:
           description: The trace ID of the log records that this request causes.
-          schema: { type: integer }
+          schema: { type: integer, format: int64 }
       content:
         application/json:
           schema:
@@ -250,17 +250,17 @@ components:
           properties:
             component: { $ref: "#/components/schemas/Value" }
             component_id: { type: string, description: The upgraded component. Absent if the session has just ended. }
-            incarnation: { type: integer }
+            incarnation: { type: integer, format: int64 }
             is_cause: { type: boolean, description: Whether a component could have supplied the marker. }
         value: { $ref: "#/components/schemas/Value", description: The application's error (failed). }
         component: { $ref: "#/components/schemas/Value", description: "The component (upgraded, abandoned)." }
-        retry_after_ms: { type: integer, description: When to repeat the request (overloaded). }
+        retry_after_ms: { type: integer, format: int64, description: When to repeat the request (overloaded). }
         overload_cause:
           type: string
           description: What lacked capacity (overloaded). docs/overload.md lists the values; more may be added.
           example: downstream_queue
         overloaded_component: { type: string, description: "The ID of the overloaded component, if there is one and the token is an operator's (overloaded)." }
-        incarnation: { type: integer, description: "The incarnation that ended (upgraded, abandoned)." }
+        incarnation: { type: integer, format: int64, description: "The incarnation that ended (upgraded, abandoned)." }
         proof: { $ref: "#/components/schemas/Value", description: The termination proof (terminated). }
         causes:
           type: array

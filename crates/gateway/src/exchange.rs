@@ -11,7 +11,7 @@ use futures::{Stream, StreamExt};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     task::{AbortHandle, JoinSet},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tonic::Status;
 use vatwork_api::{ClientFrame, MAX_FRAME_REQUEST_COUNT, ServerFrame};
@@ -37,9 +37,11 @@ const MAX_PREPARATION_COUNT: usize = MAX_FRAME_REQUEST_COUNT;
 const MAX_PREPARATION_BYTES: usize = 4 << 20;
 /// A stream that is not being read cannot answer pings, so it sends frames at this interval.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a half-closed stream waits for responses after a route reset, which may have lost none.
+const LOST_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const OVERLOADED: RequestError = RequestError::from_overload(Cause::NodeBuffers, 100);
 
-/// The frames for one client. Dropping it closes the stream.
+/// The frames for one client, and lastly a status, which can be `Ok`. Dropping it closes the stream.
 pub(crate) struct ServerFrames {
     gateway: Gateway,
     connection_id: u64,
@@ -107,6 +109,19 @@ impl FrameReader {
             }
         }
         preparations.join_all().await;
+        self.finish_stream().await;
+    }
+
+    /// Ends a half-closed stream, on which the client cannot resend. Its end aborts this task.
+    async fn finish_stream(&self) {
+        self.update_outbox(Outbox::handle_end_of_requests);
+        let mut may_have_lost_requests = false;
+        while !may_have_lost_requests {
+            self.update_outbox(|outbox| may_have_lost_requests = outbox.may_have_lost_requests);
+            sleep(LOST_REQUEST_TIMEOUT).await;
+        }
+        let message = "a route was reset; resend the unanswered requests on a new stream";
+        self.update_outbox(|outbox| outbox.finish(Status::unavailable(message)));
     }
 
     async fn handle_frame(
@@ -198,6 +213,7 @@ impl FrameReader {
         let now = Instant::now();
         let Tables { outboxes, leaders, map, .. } = &mut *self.gateway.0.tables.lock();
         let Some(outbox) = outboxes.get_mut(&self.connection_id) else { return false };
+        outbox.count_requests(requests.len());
         outbox.call_timer.start_calls(now, requests);
         for run in
             requests.chunk_by(|first, second| first.body.get_shard() == second.body.get_shard())
@@ -228,6 +244,7 @@ impl FrameReader {
     }
 
     fn refuse_request(&self, request_id: u64, error: RequestError) {
+        self.update_outbox(|outbox| outbox.count_requests(1));
         self.gateway
             .deliver_responses([(self.get_reply_address(request_id), Response::Refused(error))]);
     }

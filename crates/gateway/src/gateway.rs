@@ -22,10 +22,11 @@ use crate::{
     isolation::Isolation,
     limits::MemoryBudgets,
     outbox::Outbox,
+    shutdown::Shutdown,
     stalls::StallDetector,
 };
 
-/// No method but [`Gateway::serve`] waits or needs a runtime.
+/// Only the `async` methods wait or need a runtime.
 #[derive(Clone)]
 pub struct Gateway(pub(crate) Arc<GatewayState>);
 
@@ -38,6 +39,7 @@ pub(crate) struct GatewayState {
     /// Brings the next check of `isolation` forward.
     pub token_refusals: Notify,
     pub stalls: StallDetector,
+    pub shutdown: Shutdown,
 }
 
 #[derive(Default)]
@@ -56,7 +58,7 @@ impl Gateway {
         // A response addressed to this node's previous process must match no connection.
         let tables =
             Tables { last_connection_id: rand::random_range(0..1 << 62), ..Tables::default() };
-        let (budgets, isolation, token_refusals, stalls) = Default::default();
+        let (budgets, isolation, token_refusals, stalls, shutdown) = Default::default();
         let tables = Mutex::new(tables);
         Self(Arc::new(GatewayState {
             node,
@@ -66,6 +68,7 @@ impl Gateway {
             isolation,
             token_refusals,
             stalls,
+            shutdown,
         }))
     }
 
@@ -106,11 +109,15 @@ impl Gateway {
     pub fn set_cluster_map(&self, map: Arc<ClusterMap>) {
         let mut tables = self.0.tables.lock();
         tables.callers.update_tokens(&map);
+        let has_new_nodes = tables.map.as_ref().is_some_and(|old_map| old_map.nodes != map.nodes);
         for outbox in tables.outboxes.values_mut() {
             if map.revoked_tokens.contains(&outbox.token) {
                 outbox.close(Status::unauthenticated(REVOKED_TOKEN_MESSAGE));
             } else if !is_valid_token(&map, outbox.token) {
                 outbox.close(describe_invalid_token());
+            } else if has_new_nodes {
+                // An idle client must learn the addresses before the nodes that it knows are gone.
+                outbox.request_frame();
             }
         }
         tables.map = Some(map);

@@ -22,6 +22,7 @@ mod listener;
 mod local_client;
 mod outbox;
 mod server;
+mod shutdown;
 mod stalls;
 
 pub use authentication::Inspector;

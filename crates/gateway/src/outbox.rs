@@ -41,6 +41,13 @@ pub(crate) struct Outbox {
     /// The shards that this stream has used, and when the next leader hint for each is due.
     used_shards: FxHashMap<ShardId, Instant>,
     is_frame_due: bool,
+    /// The requests without a last response, including lost ones.
+    unanswered_count: usize,
+    /// Whether a route was reset since `unanswered_count` was last 0.
+    pub may_have_lost_requests: bool,
+    has_client_finished: bool,
+    /// Becomes `close_status` once the queued responses are sent.
+    finish_status: Option<Status>,
     close_status: Option<Status>,
     waker: Option<Waker>,
 }
@@ -59,6 +66,10 @@ impl Outbox {
             route_updates: BTreeMap::new(),
             used_shards: FxHashMap::default(),
             is_frame_due: false,
+            unanswered_count: 0,
+            may_have_lost_requests: false,
+            has_client_finished: false,
+            finish_status: None,
             close_status: None,
             waker: None,
         }
@@ -73,9 +84,35 @@ impl Outbox {
         self.request_frame();
     }
 
+    /// Like [`Self::close`], but sends the queued responses first.
+    pub fn finish(&mut self, status: Status) {
+        self.finish_status.get_or_insert(status);
+        self.wake_stream();
+    }
+
+    /// The client has half-closed the stream, which ends after the last response.
+    pub fn handle_end_of_requests(&mut self) {
+        self.has_client_finished = true;
+        self.wake_stream();
+    }
+
+    pub fn count_requests(&mut self, request_count: usize) {
+        self.may_have_lost_requests &= self.unanswered_count > 0;
+        self.unanswered_count += request_count;
+    }
+
+    fn find_final_status(&mut self) -> Option<Status> {
+        let is_complete = self.has_client_finished && self.unanswered_count == 0;
+        self.finish_status.take().or(is_complete.then(|| Status::ok("")))
+    }
+
     /// Causes a frame, even an empty one.
     pub fn request_frame(&mut self) {
         self.is_frame_due = true;
+        self.wake_stream();
+    }
+
+    fn wake_stream(&mut self) {
         if let Some(waker) = self.waker.take() {
             waker.wake();
         }
@@ -93,6 +130,9 @@ impl Outbox {
             && (self.queued_bytes + byte_count <= UNCHARGED_BYTES
                 || self.budget.try_extend(&self.holder, &mut self.lease, byte_count))
         {
+            if !matches!(response, Response::Accepted { .. }) {
+                self.unanswered_count = self.unanswered_count.saturating_sub(1);
+            }
             self.queued_bytes += byte_count;
             self.responses.push_back((request_id, response));
         } else if !mem::replace(&mut self.has_overflowed, true) {
@@ -132,6 +172,7 @@ impl Outbox {
 
     pub fn reset_route(&mut self, shard: ShardId, leader: Option<NodeId>) {
         if self.used_shards.contains_key(&shard) {
+            self.may_have_lost_requests = true;
             self.route_updates.insert(shard, RouteUpdate { shard, leader, is_reset: true });
             self.request_frame();
         }
@@ -142,6 +183,9 @@ impl Outbox {
         context: &Context<'_>,
         topology_version: u64,
     ) -> Poll<Result<ServerFrame, Status>> {
+        if !self.is_frame_due && self.close_status.is_none() {
+            self.close_status = self.find_final_status();
+        }
         if let Some(status) = &self.close_status {
             return Poll::Ready(Err(status.clone()));
         }

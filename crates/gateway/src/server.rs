@@ -1,14 +1,14 @@
 //! Serves TLS connections, and authenticates every request before routing it.
 
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
 
 use axum::{
     Router,
     body::Body,
-    http::{Request, StatusCode, Version, request::Parts},
+    http::{HeaderValue, Request, StatusCode, Version, header::CONNECTION, request::Parts},
     response::{IntoResponse, Response},
 };
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
@@ -16,7 +16,8 @@ use hyper_util::{
 };
 use parking_lot::Mutex;
 use tokio::{
-    net::{TcpListener, TcpStream},
+    io::Interest,
+    net::{TcpListener, TcpStream, tcp::OwnedReadHalf},
     runtime::Handle,
     sync::{Notify, Semaphore},
     time::{Instant, sleep},
@@ -34,7 +35,7 @@ use crate::{
     grpc,
     head_timer::{HeadTimer, RequestPhase},
     http,
-    limits::{HEAD_TIMEOUT, TRANSFER_TIMEOUT},
+    limits::{HALF_CLOSE_TIMEOUT, HEAD_TIMEOUT, TRANSFER_TIMEOUT},
 };
 
 /// Routes under this path need no token. They must serve only static files.
@@ -45,6 +46,9 @@ const MONITORING_PATHS: [&str; 3] = ["/healthz", "/readyz", "/metrics"];
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_STREAM_COUNT: u32 = 1024;
+/// The HTTP/2 library ends a connection whose unread frames, at 256 bytes each, exceed half of this.
+/// With frames of 16 bytes or more, a stream's own window of 1 MiB fills first.
+const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 /// Also the limit of a request's head, as in HTTP/2.
 const HTTP1_BUFFER_BYTES: usize = 16 << 10;
 /// The HTTP library buffers a whole HTTP/2 frame outside every budget. So only one in this many of
@@ -146,9 +150,15 @@ impl Server {
         let stream = TcpStream::from_std(stream.into_std()?)?;
         stream.set_nodelay(true)?;
         let (reader, writer) = stream.into_split();
-        let reader =
-            ArrivalReader::new(reader, self.gateway.clone(), connection.arrival_time.clone());
-        let stream = self.acceptor.accept(tokio::io::join(reader, writer)).await?;
+        let socket = Arc::new(Mutex::new(reader));
+        let arrival_time = connection.arrival_time.clone();
+        let reader = ArrivalReader::new(socket.clone(), self.gateway.clone(), arrival_time);
+        let mut is_closing = self.gateway.0.shutdown.is_closing.subscribe();
+        let stream = tokio::select! {
+            biased;
+            _ = is_closing.wait_for(|is_closing| *is_closing) => return Ok(()),
+            stream = self.acceptor.accept(tokio::io::join(reader, writer)) => stream?,
+        };
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
         let permit = is_http2.then(|| self.large_frame_permits.try_acquire().ok()).flatten();
         let max_frame_bytes = match permit {
@@ -157,21 +167,31 @@ impl Server {
         };
         let stream = HeadTimer::new(stream, connection.phase.clone());
         let mut builder = auto::Builder::new(TokioExecutor::new());
-        builder.http1().max_buf_size(HTTP1_BUFFER_BYTES);
+        builder.http1().max_buf_size(HTTP1_BUFFER_BYTES).half_close(true);
         builder
             .http2()
             .timer(TokioTimer::new())
             .keep_alive_interval(KEEP_ALIVE_INTERVAL)
             .max_frame_size(max_frame_bytes)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
             .max_concurrent_streams(MAX_STREAM_COUNT);
-        let service = service_fn(|request| self.handle_request(request, connection));
-        builder.serve_connection(TokioIo::new(stream), service).await
+        let service = service_fn(|request| self.handle_request(request, connection, &socket));
+        let mut requests = pin!(builder.serve_connection(TokioIo::new(stream), service));
+        tokio::select! {
+            biased;
+            result = &mut requests => return result,
+            _ = is_closing.wait_for(|is_closing| *is_closing) => {}
+        }
+        requests.as_mut().graceful_shutdown();
+        requests.await
     }
 
     fn handle_request(
         self: &Arc<Self>,
         mut request: Request<Incoming>,
         connection: &Connection,
+        socket: &Arc<Mutex<OwnedReadHalf>>,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
         let caller = self.gateway.authenticate(request.headers());
         let owner =
@@ -190,10 +210,19 @@ impl Server {
             request.extensions_mut().insert(ArrivalTime(*connection.arrival_time.lock()));
         }
         let server = self.clone();
+        let disconnection = phase.is_some().then(|| wait_for_disconnection(socket.clone()));
         async move {
             let has_key = http::has_idempotency_key(&request);
-            let response = server.route_request(request.map(Body::new), caller, &holder).await;
-            let response = if has_key { http::mark_inconclusive_error(response) } else { response };
+            let response = tokio::select! {
+                biased;
+                response = server.route_request(request.map(Body::new), caller, &holder) => response,
+                Some(error) = OptionFuture::from(disconnection) => error.into_response(),
+            };
+            let mut response =
+                if has_key { http::mark_inconclusive_error(response) } else { response };
+            if phase.is_some() && server.gateway.is_stopping() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
             phase.inspect(|phase| phase.advance());
             let budgets = &server.gateway.0.budgets;
             Ok(response.map(|body| budgets.charge_response(holder, head_lease, body)))
@@ -206,7 +235,7 @@ impl Server {
         caller: Result<Arc<Caller>, Status>,
         holder: &Holder,
     ) -> Response {
-        let (mut head, body) = request.into_parts();
+        let (head, body) = request.into_parts();
         if let Some(method) = head.uri.path().strip_prefix(grpc::PATH_PREFIX) {
             let response =
                 async { self.gateway.call_grpc_method(method, caller?, holder, body).await };
@@ -223,11 +252,31 @@ impl Server {
                 return error.with_unknown_outcome(false).into_response();
             }
         };
+        let Some(request_in_flight) = self.gateway.start_request() else {
+            http::discard_body(body).await;
+            return self.gateway.render_shutdown_error(false);
+        };
+        tokio::select! {
+            biased;
+            response = self.serve_http_request(head, body, caller, holder) => response,
+            () = request_in_flight.wait_for_exit() => self.gateway.render_shutdown_error(true),
+        }
+    }
+
+    async fn serve_http_request(
+        &self,
+        mut head: Parts,
+        body: Body,
+        caller: Arc<Caller>,
+        holder: &Holder,
+    ) -> Response {
         let budgets = &self.gateway.0.budgets;
         let is_monitoring = MONITORING_PATHS.contains(&head.uri.path());
-        if !is_monitoring && budgets.has_too_many_requests(holder) {
+        let is_overloaded = !is_monitoring && budgets.has_too_many_requests(holder);
+        let refusal = http::check_encodings(&head.headers).err();
+        if let Some(error) = refusal.or(is_overloaded.then(|| OVERLOADED.into())) {
             http::discard_body(body).await;
-            return http::ApiError::from(OVERLOADED).into_response();
+            return error.into_response();
         }
         let (body, _lease) = match http::read_body(body, &budgets.bodies, holder).await {
             Ok(result) => result,
@@ -253,4 +302,21 @@ impl Server {
         let Ok(response) = self.router.clone().call(Request::from_parts(head, body)).await;
         response
     }
+}
+
+/// A client that has only closed its sending side still reads, and one that has left sends the same
+/// FIN. So a request waits for one to two [`HALF_CLOSE_TIMEOUT`]s after either.
+async fn wait_for_disconnection(socket: Arc<Mutex<OwnedReadHalf>>) -> http::ApiError {
+    let has_received_fin = || {
+        let readiness = socket.lock().ready(Interest::READABLE).now_or_never();
+        readiness.is_some_and(|result| result.map_or(true, |ready| ready.is_read_closed()))
+    };
+    while !has_received_fin() {
+        sleep(HALF_CLOSE_TIMEOUT).await;
+    }
+    sleep(HALF_CLOSE_TIMEOUT).await;
+    let message =
+        format!("no outcome within timeout={HALF_CLOSE_TIMEOUT:?} of the client's half-close");
+    http::ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+        .with_unknown_outcome(true)
 }

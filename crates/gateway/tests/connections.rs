@@ -6,7 +6,7 @@ mod support;
 use std::{sync::Arc, time::Duration};
 
 use rustls::pki_types::{CertificateDer, pem::PemObject};
-use support::{LARGE_BODY_BYTES, LIMITS, start_gateway};
+use support::{DELAYED_PATH, LARGE_BODY_BYTES, LIMITS, UNANSWERED_PATH, start_gateway};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -18,6 +18,7 @@ use vatwork_types::cluster_map::Grant;
 
 type Connection = TlsStream<TcpStream>;
 
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 /// Besides their own limit, handshakes can use half of the unused limit of other connections.
 const MAX_HANDSHAKE_COUNT: usize = LIMITS.unauthenticated_count + LIMITS.authenticated_count / 2;
 
@@ -133,7 +134,6 @@ async fn burst_of_handshakes_is_served_while_the_node_has_unused_connections() {
 
 #[tokio::test]
 async fn only_the_first_connections_can_send_large_http2_frames() {
-    const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
     const MAX_FRAME_SIZE_SETTING: [u8; 2] = [0, 5];
     let config = start_gateway(Grant::Operator).await.config;
     let _http1_connection = connect_authenticated(&config).await;
@@ -188,4 +188,147 @@ async fn connection_that_reads_no_response_is_closed() {
     connection.read_u8().await.unwrap();
     skip_time(Duration::from_secs(66)).await;
     assert!(read_until_closed(connection).await.len() < LARGE_BODY_BYTES);
+}
+
+/// Returns once the gateway has begun to serve the call, which it shows by asking for the body.
+async fn start_call(config: &ClientConfig, path: &str) -> Connection {
+    let mut connection = connect_tls(config).await;
+    let head = create_head(config, &format!("POST {path}"), 2);
+    let head = head.replacen("\r\n", "\r\nExpect: 100-continue\r\n", 1);
+    connection.write_all(head.as_bytes()).await.unwrap();
+    connection.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+    connection.write_all(b"{}").await.unwrap();
+    connection
+}
+
+#[tokio::test]
+async fn half_closed_call_is_answered_and_does_not_wait_for_ever() {
+    let config = start_gateway(Grant::Operator).await.config;
+    let mut delayed = start_call(&config, DELAYED_PATH).await;
+    let mut unanswered = start_call(&config, UNANSWERED_PATH).await;
+    delayed.shutdown().await.unwrap();
+    unanswered.shutdown().await.unwrap();
+    assert!(read_until_closed(delayed).await.starts_with("HTTP/1.1 200"));
+    skip_time(Duration::from_secs(21)).await;
+    let response = read_until_closed(unanswered).await;
+    assert!(response.contains(r#""outcome_unknown":true"#), "{response}");
+}
+
+#[tokio::test]
+async fn stopping_node_finishes_calls_refuses_new_ones_and_answers_the_rest_as_unknown() {
+    let node = start_gateway(Grant::Operator).await;
+    let unanswered = start_call(&node.config, UNANSWERED_PATH).await;
+    let idle_connections = [connect_tls(&node.config).await, connect_tls(&node.config).await];
+    let delayed = start_call(&node.config, DELAYED_PATH).await;
+    let check_responses = async {
+        let request_lines = ["GET /healthz".to_owned(), format!("POST {DELAYED_PATH}")];
+        for (mut connection, line) in idle_connections.into_iter().zip(request_lines) {
+            connection.write_all(create_head(&node.config, &line, 0).as_bytes()).await.unwrap();
+            let response = read_until_closed(connection).await;
+            assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+            assert!(response.contains(r#""outcome_unknown":false"#), "{response}");
+        }
+        assert!(read_until_closed(delayed).await.starts_with("HTTP/1.1 200"));
+        skip_time(Duration::from_secs(5)).await;
+    };
+    tokio::join!(biased; node.gateway.drain_requests(), check_responses);
+    node.gateway.close_connections().await;
+    let response = read_until_closed(unanswered).await;
+    assert!(response.contains(r#""outcome_unknown":true"#), "{response}");
+}
+
+#[tokio::test]
+async fn encoded_body_is_refused_with_its_encoding() {
+    let config = start_gateway(Grant::Operator).await.config;
+    for (header, expected) in [
+        ("Content-Encoding: gzip", "content-encoding=gzip is not supported"),
+        ("Content-Encoding: identity, br", "content-encoding=br is not supported"),
+        ("Content-Encoding: Identity", "HTTP/1.1 200"),
+    ] {
+        let mut connection = connect_tls(&config).await;
+        let head = create_head(&config, &format!("POST {DELAYED_PATH}"), 0);
+        let head = head.replacen("\r\n", &format!("\r\n{header}\r\nConnection: close\r\n"), 1);
+        connection.write_all(head.as_bytes()).await.unwrap();
+        let response = read_until_closed(connection).await;
+        assert!(response.contains(expected), "{response}");
+    }
+}
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
+const GOAWAY: u8 = 7;
+
+fn encode_frame(frame_type: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[frame_type, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+fn encode_post(config: &ClientConfig, stream: u32, path: &str) -> Vec<u8> {
+    const END_HEADERS: u8 = 4;
+    let authorization = format!("Bearer {}", config.token);
+    let headers = [
+        (":method", "POST"),
+        (":scheme", "https"),
+        (":path", path),
+        ("authorization", &authorization),
+    ];
+    // HPACK literals without indexing, whose lengths take one byte each.
+    let literals = headers.map(|(name, value)| {
+        [&[0, name.len() as u8], name.as_bytes(), &[value.len() as u8], value.as_bytes()].concat()
+    });
+    encode_frame(HEADERS, END_HEADERS, stream, &literals.concat())
+}
+
+/// Sends `frames` and then a call in one burst, and waits for that call's response.
+async fn check_survives_burst(config: &ClientConfig, frames: Vec<u8>) {
+    const END_STREAM: u8 = 1;
+    const CALL_STREAM: u32 = 1_000_001;
+    let socket = TcpStream::connect(&config.endpoints[0]).await.unwrap();
+    let mut connection = perform_handshake(config, socket, b"h2").await;
+    let burst = [
+        PREFACE.to_vec(),
+        encode_frame(SETTINGS, 0, 0, &[]),
+        frames,
+        encode_post(config, CALL_STREAM, DELAYED_PATH),
+        encode_frame(DATA, END_STREAM, CALL_STREAM, &[]),
+    ];
+    connection.write_all(&burst.concat()).await.unwrap();
+    connection.flush().await.unwrap();
+    loop {
+        let mut header = [0; 9];
+        connection.read_exact(&mut header).await.unwrap();
+        let mut payload =
+            vec![0; u32::from_be_bytes([0, header[0], header[1], header[2]]) as usize];
+        connection.read_exact(&mut payload).await.unwrap();
+        assert_ne!(header[3], GOAWAY, "{}", payload.escape_ascii());
+        if header[3] == HEADERS && header[5..] == CALL_STREAM.to_be_bytes() {
+            return;
+        }
+    }
+}
+
+#[tokio::test]
+async fn cancelled_requests_do_not_end_their_connection() {
+    const CANCEL: [u8; 4] = [0, 0, 0, 8];
+    let config = start_gateway(Grant::Operator).await.config;
+    let frames = (0..1000).flat_map(|index| {
+        let stream = 2 * index + 1;
+        [
+            encode_post(&config, stream, UNANSWERED_PATH),
+            encode_frame(RST_STREAM, 0, stream, &CANCEL),
+        ]
+        .concat()
+    });
+    check_survives_burst(&config, frames.collect()).await;
+}
+
+#[tokio::test]
+async fn small_frames_do_not_end_their_connection() {
+    let node = start_gateway(Grant::Operator).await;
+    // Empty gRPC messages, within the protocol's default window.
+    let frames = encode_frame(DATA, 0, 1, &[0; 5]).repeat(13_000);
+    let head = encode_post(&node.config, 1, "/vatwork.v1.Gateway/Exchange");
+    check_survives_burst(&node.config, [head, frames].concat()).await;
 }

@@ -1,5 +1,6 @@
 //! The gRPC stream, as a client in any language sees it.
 
+#[allow(dead_code, reason = "other tests use the rest")]
 mod support;
 
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
@@ -296,4 +297,33 @@ async fn bodies_of_waiting_http_calls_leave_memory_for_the_frames_of_their_token
         batch = node.batches.recv() => assert_eq!(batch.unwrap().requests.len(), 1),
         Err(status) = stream.receive_frame() => panic!("{status}"),
     }
+}
+
+#[tokio::test]
+async fn half_closed_stream_ends_after_the_last_response() {
+    let mut node = start_gateway(create_counter_grant()).await;
+    let mut stream = RawStream::open(&node.config).await.unwrap();
+    stream.send_requests([create_keep_alive(), create_import(Capability::Spawner)]);
+    stream.sender.close_channel();
+    let address = node.batches.recv().await.unwrap().requests[0].reply_to;
+    assert_eq!(stream.receive_frame().await.unwrap().responses[0].0, 1);
+    for response in [Response::Accepted { promise: None, fingerprint: 0 }, Response::Done] {
+        node.gateway.deliver_responses([(address, response.clone())]);
+        assert_eq!(stream.receive_frame().await.unwrap().responses, [(0, response)]);
+    }
+    let end = timeout(Duration::from_secs(60), stream.receiver.message()).await;
+    assert_eq!(end.unwrap().unwrap(), None);
+}
+
+#[tokio::test]
+async fn half_closed_stream_that_may_have_lost_a_request_ends_as_unavailable() {
+    let mut node = start_gateway(create_counter_grant()).await;
+    let mut stream = RawStream::open(&node.config).await.unwrap();
+    stream.send_requests([create_keep_alive()]);
+    stream.sender.close_channel();
+    node.batches.recv().await.unwrap();
+    node.gateway.reset_route(SESSION.shard, None);
+    assert!(stream.receive_frame().await.unwrap().route_updates[0].is_reset);
+    let end = timeout(Duration::from_secs(60), stream.receive_frame()).await;
+    assert_eq!(end.unwrap().unwrap_err().code(), Code::Unavailable);
 }

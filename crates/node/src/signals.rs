@@ -6,9 +6,10 @@ use std::{
 };
 
 use anyhow::Result;
-use tokio::signal::unix::{SignalKind, signal};
-
-use crate::threads::event::{Event, EventSender};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::oneshot,
+};
 
 static IS_SHUTDOWN_REQUESTED: AtomicBool = AtomicBool::new(false);
 
@@ -16,7 +17,9 @@ pub(crate) fn is_shutdown_requested() -> bool {
     IS_SHUTDOWN_REQUESTED.load(Ordering::Relaxed)
 }
 
-pub(crate) fn forward_signals(events: EventSender) -> Result<()> {
+/// The result completes at the first signal.
+pub(crate) fn watch_signals() -> Result<oneshot::Receiver<()>> {
+    let (sender, receiver) = oneshot::channel();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let (mut termination, mut interruption) = {
         let _context = runtime.enter();
@@ -32,7 +35,8 @@ pub(crate) fn forward_signals(events: EventSender) -> Result<()> {
             }
         });
         IS_SHUTDOWN_REQUESTED.store(true, Ordering::Relaxed);
-        events.send(Event::ShutdownRequested);
+        // This fails only if the node has already stopped.
+        let _ = sender.send(());
     })?;
-    Ok(())
+    Ok(receiver)
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tokio::net::TcpListener;
+use socket2::SockRef;
+use tokio::{net::TcpListener, sync::oneshot};
 use vatwork_engine::CodeCache;
 use vatwork_gateway::Gateway;
 use vatwork_host::BuildFormats;
@@ -25,11 +26,11 @@ use crate::{
     peer::{Authenticator, PeerLinks},
     process::{DirectoryLock, compute_connection_limits, raise_file_limit},
     restart::{restart_on_damage, restart_process},
-    signals::{forward_signals, is_shutdown_requested},
+    signals::{is_shutdown_requested, watch_signals},
     store::Scrubber,
     threads::{
         disk_monitor::start_disk_monitor,
-        event::{Event, create_event_queue},
+        event::{Event, EventSender, create_event_queue},
         event_loop::EventLoop,
         gateway::GatewayThread,
     },
@@ -38,6 +39,8 @@ use crate::{
 
 /// Blocking threads only resolve host names.
 const MAX_BLOCKING_THREAD_COUNT: usize = 16;
+/// Holds the clients that reconnect together. Linux caps it at `net.core.somaxconn`.
+const LISTEN_BACKLOG: i32 = 16_384;
 
 /// Runs a node on the calling thread until SIGTERM or SIGINT. Call it at most once per process.
 pub fn run_node(config: &NodeConfig, formats: BuildFormats) -> Result<()> {
@@ -94,7 +97,7 @@ async fn serve_node(
     vatwork_engine::check_address_space(config.worker_count.get().into())?;
     let node = config.get_node();
     let (sender, events) = create_event_queue();
-    forward_signals(sender.clone())?;
+    let stop_signal = watch_signals()?;
     start_disk_monitor(config.data_dir.clone(), sender.clone()).with_context(|| {
         format!("cannot measure the free space of data_dir={:?}", config.data_dir)
     })?;
@@ -152,35 +155,57 @@ async fn serve_node(
         learned_seeds,
         markers,
     };
-    let ca_certificate = std::fs::read_to_string(&config.ca_certificate_file)?;
+    let ca_certificate = vatwork_api::read_text_file(&config.ca_certificate_file)?;
     let dashboard =
         vatwork_dashboard::build_routes(config.client_address.to_string(), ca_certificate);
-    let routes = build_monitoring_routes(sender).merge(dashboard);
+    let routes = build_monitoring_routes(sender.clone()).merge(dashboard);
     let gateway_threads: Vec<_> =
         (0..config.gateway_thread_count).map(GatewayThread::start).collect::<Result<_, _>>()?;
     let runtimes = gateway_threads.iter().map(|thread| thread.runtime.clone()).collect();
+    let (server, limits) = (gateway.clone(), compute_connection_limits());
     let gateway_task = tokio::spawn(async move {
-        gateway
-            .serve(
-                client_listener,
-                tls.inbound_client,
-                routes,
-                runtimes,
-                compute_connection_limits(),
-            )
-            .await
+        server.serve(client_listener, tls.inbound_client, routes, runtimes, limits).await
     });
+    tokio::spawn(stop_on_signal(stop_signal, gateway.clone(), sender));
     let NodeConfig { peer_address, client_address, worker_count, .. } = config;
     tracing::info!(%node, cluster_id = %cluster.cluster_id, %peer_address, %client_address, worker_count, "node started");
     tokio::select! {
         result = event_loop.run_until_shutdown(&gateway_threads) => result?,
         result = gateway_task => result?.context("the client listener failed")?,
     }
+    gateway.close_connections().await;
     Ok(event_loop)
 }
 
+async fn stop_on_signal(stop_signal: oneshot::Receiver<()>, gateway: Gateway, events: EventSender) {
+    if stop_signal.await.is_ok() {
+        gateway.drain_requests().await;
+        events.send(Event::ShutdownRequested);
+    }
+}
+
 async fn bind_listener(key: &str, address: &Address) -> Result<TcpListener> {
-    TcpListener::bind(address.as_str())
-        .await
-        .with_context(|| format!("cannot bind {key}={address}"))
+    let describe_failure = || format!("cannot bind {key}={address}");
+    let listener = TcpListener::bind(address.as_str()).await.with_context(describe_failure)?;
+    SockRef::from(&listener).listen(LISTEN_BACKLOG).with_context(describe_failure)?;
+    Ok(listener)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{net::TcpStream, time::Duration};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn connections_are_queued_while_the_listener_accepts_none() {
+        let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let address = format!("127.0.0.1:{port}").parse().unwrap();
+        let listener = bind_listener("client_listen_address", &address).await.unwrap();
+        for _ in 0..500 {
+            // A dropped SYN would be retransmitted in vain.
+            let timeout = Duration::from_secs(20);
+            TcpStream::connect_timeout(&listener.local_addr().unwrap(), timeout).unwrap();
+        }
+    }
 }

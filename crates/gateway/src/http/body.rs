@@ -5,7 +5,10 @@
 
 use axum::{
     body::{Body, Bytes},
-    http::StatusCode,
+    http::{
+        HeaderMap, StatusCode,
+        header::{CONTENT_ENCODING, TRANSFER_ENCODING},
+    },
 };
 use futures::StreamExt;
 use tokio::time::timeout;
@@ -46,6 +49,25 @@ pub(crate) async fn read_body(
     .await?;
     let (contents, lease) = result?;
     Ok((contents, lease.map(Lease::pin)))
+}
+
+/// Refuses a body that is compressed or otherwise encoded.
+pub(crate) fn check_encodings(headers: &HeaderMap) -> ApiResult<()> {
+    for (name, supported) in [(CONTENT_ENCODING, "identity"), (TRANSFER_ENCODING, "chunked")] {
+        let values = headers.get_all(&name).into_iter();
+        let unsupported = values
+            .flat_map(|value| value.as_bytes().split(|byte| *byte == b','))
+            .map(<[u8]>::trim_ascii)
+            .find(|coding| {
+                !coding.is_empty() && !coding.eq_ignore_ascii_case(supported.as_bytes())
+            });
+        if let Some(coding) = unsupported.map(String::from_utf8_lossy) {
+            let message = format!("{name}={coding:.64} is not supported; send uncompressed JSON");
+            let status = StatusCode::UNSUPPORTED_MEDIA_TYPE;
+            return Err(ApiError::new(status, "invalid_request", message).into_conclusive());
+        }
+    }
+    Ok(())
 }
 
 pub(crate) async fn discard_body(body: Body) {

@@ -18,7 +18,7 @@ use axum::{
     middleware::{from_fn_with_state, map_request},
     routing::{delete, get, post},
 };
-pub(crate) use body::{discard_body, read_body};
+pub(crate) use body::{check_encodings, discard_body, read_body};
 pub use error::ApiError;
 pub(crate) use key_deadlines::KeyDeadlines;
 pub(crate) use predecessors::{may_store_keys, query_key};

@@ -1,6 +1,6 @@
 //! A gateway on a loopback port, whose backend is a channel.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use rustls::ServerConfig;
@@ -21,6 +21,9 @@ pub const LIMITS: ConnectionLimits =
 pub const LARGE_BODY_BYTES: usize = 48 << 20;
 /// Stands for an HTTP call whose promise never settles.
 pub const UNANSWERED_PATH: &str = "/v1/unanswered";
+/// Stands for an HTTP call that is answered after [`DELAY`].
+pub const DELAYED_PATH: &str = "/v1/delayed";
+const DELAY: Duration = Duration::from_millis(200);
 
 pub struct TestGateway {
     pub gateway: Gateway,
@@ -73,7 +76,8 @@ pub async fn start_gateway(grant: Grant) -> TestGateway {
     let server = gateway.clone();
     let routes = axum::Router::new()
         .route("/large", axum::routing::get(async || vec![0; LARGE_BODY_BYTES]))
-        .route(UNANSWERED_PATH, axum::routing::post(std::future::pending::<()>));
+        .route(UNANSWERED_PATH, axum::routing::post(std::future::pending::<()>))
+        .route(DELAYED_PATH, axum::routing::post(async || tokio::time::sleep(DELAY).await));
     tokio::spawn(async move { server.serve(listener, tls, routes, Vec::new(), LIMITS).await });
     let config = ClientConfig {
         endpoints: vec![address],
