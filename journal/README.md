@@ -178,6 +178,7 @@ open bugs.
 - [Review of changed tests](bugs/changed-tests-review.md)
 - [A backlog of large messages reads as stalled](bugs/chunked-backlog.md)
 - [Automatic cleanup broke a session with a key](bugs/cleanup-of-shared-sessions.md)
+- [Clients lost the cluster, and libraries' defaults ended connections](bugs/client-and-gateway-defaults.md)
 - [Every client endpoint in one failure domain](bugs/client-endpoints.md)
 - [One client token could exhaust a node's memory](bugs/client-memory.md)
 - [A container default that began to read the time was refused](bugs/clock-container-default.md)

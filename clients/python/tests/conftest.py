@@ -28,8 +28,8 @@ class Cluster:
         )
         return json.loads(output)
 
-    def start_nodes(self):
-        self.run_command("cluster", "up", "--nodes=3", "--data-dir", self.directory)
+    def start_nodes(self, node_count=3):
+        self.run_command("cluster", "up", f"--nodes={node_count}", "--data-dir", self.directory)
 
     def deploy_component(self, module, **arguments):
         """Returns the name of a new component in shard 1."""
@@ -43,9 +43,18 @@ class Cluster:
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
-    cluster = Cluster(tmp_path_factory.mktemp("cluster"))
+    yield from run_cluster(tmp_path_factory.mktemp("cluster"), node_count=3)
+
+
+@pytest.fixture
+def two_node_cluster(tmp_path):
+    yield from run_cluster(tmp_path / "cluster", node_count=2)
+
+
+def run_cluster(directory, node_count):
+    cluster = Cluster(directory)
     try:
-        cluster.start_nodes()
+        cluster.start_nodes(node_count)
         yield cluster
     finally:
         cluster.run_command("cluster", "down", "--data-dir", cluster.directory)

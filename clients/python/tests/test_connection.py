@@ -3,6 +3,7 @@
 import dataclasses
 import signal
 import socket
+import time
 
 import pytest
 
@@ -38,6 +39,15 @@ def test_calls_arrive_once_and_in_order_while_each_node_fails(cluster, client, f
     assert [call.wait_for_result() for call in calls] == [[index, 1] for index in indexes]
     deliveries = recorder.call("list_deliveries", start=len(calls) - 1, end=2 * len(calls))
     assert deliveries == [[1, str(indexes[-1])]]
+
+
+def test_idle_client_learns_of_added_nodes(two_node_cluster):
+    with Client(two_node_cluster.config_path) as client:
+        two_node_cluster.start_nodes(3)
+        deadline = time.monotonic() + 60
+        while len(client._driver.get_topology().nodes) < 3:
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
 
 
 def test_token_grants_only_its_roots_until_it_is_revoked(cluster):

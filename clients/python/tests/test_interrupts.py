@@ -61,7 +61,7 @@ def test_interrupted_call_leaves_the_session_usable_and_no_capacity_in_use(clust
 
         run_at_each_instruction(call_counter, raise_interrupt, call_counter)
         session.close()
-        assert client._budget.unacknowledged_bytes == 0
+        assert client._budgets[sheds_load].unacknowledged_bytes == 0
         assert [window.unsent_count for window in session._windows._windows.values()] == [0]
 
 

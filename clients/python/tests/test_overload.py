@@ -1,16 +1,18 @@
 """Refusals for overload."""
 
 import contextlib
+import signal
+import threading
 from collections import deque
 
 import pytest
 
-from vatwork import errors
+from vatwork import Client, errors
 from vatwork._window import MAX_QUEUE_DELAY_S, ClientBudget, Windows
 
 
 def acquire_permit(window, now):
-    window.check_capacity(now)
+    window.wait_for_capacity(now, 0)
     permit = window.issue_permit(now, 0)
     permit.enter_window()
     return permit
@@ -33,7 +35,7 @@ def test_refusals_cut_the_limit_once_and_only_for_their_target_and_method():
         permit.release(is_answered=True)
     assert len(acquire_all_permits(windows, 0, 1)) == 24_576
     with pytest.raises(errors.OverloadedError) as refusal:
-        windows.get_window(0, 1, "add").check_capacity(0)
+        windows.get_window(0, 1, "add").wait_for_capacity(0, 0)
     assert refusal.value.overload == overload
     assert acquire_all_permits(windows, 0, 1, "read")
     assert acquire_all_permits(windows, 0, 2)
@@ -127,3 +129,25 @@ def test_calls_fail_after_a_refusal_until_one_of_their_errors_is_read(cluster, c
         for call, expected in zip(refused_calls, expected_errors, strict=True):
             with pytest.raises(expected):
                 call.wait_for_result()
+
+
+def test_default_session_blocks_while_its_buffer_is_full_and_loses_no_call(cluster, monkeypatch):
+    monkeypatch.setattr("vatwork._window.MAX_UNACKNOWLEDGED_BYTES", 100_000)
+    with Client(cluster.config_path) as client:
+        counter = client.open_session(shard=1).import_name(cluster.deploy_component("counter_v1"))
+        calls = []
+
+        def signal_nodes(signal_number):
+            for node in (1, 2, 3):
+                cluster.signal_node(node, signal_number)
+
+        signal_nodes(signal.SIGSTOP)
+        try:
+            client._driver.timeout_s = 0.1
+            with pytest.raises(errors.OverloadedError, match="client_queue"):
+                calls.extend(counter.start_call("increment", amount=1) for _ in range(100_000))
+        finally:
+            threading.Timer(0.1, signal_nodes, [signal.SIGCONT]).start()
+        client._driver.timeout_s = 120
+        calls.extend(counter.start_call("increment", amount=1) for _ in range(1000))
+        assert [call.wait_for_result() for call in calls] == list(range(1, len(calls) + 1))

@@ -30,7 +30,6 @@ use crate::{
     session::OpenedSession,
     takeover::take_over_session,
     transport::Transport,
-    window::Windows,
 };
 
 /// Holds a session that has a key, unless its options name another shard.
@@ -54,8 +53,8 @@ impl Client {
 
     pub async fn from_transport(transport: impl Transport, endpoints: Vec<String>) -> Result<Self> {
         let discovery = Discovery::new(Box::new(transport), endpoints).await?;
-        let (statistics, limited_bytes) = Default::default();
-        let shared = Arc::new(SharedState { discovery, statistics, limited_bytes });
+        let (statistics, shedding_bytes, waiting_bytes) = Default::default();
+        let shared = Arc::new(SharedState { discovery, statistics, shedding_bytes, waiting_bytes });
         let (submissions, receiver) = mpsc::unbounded_channel();
         tokio::spawn(Driver::run(shared.clone(), receiver));
         Ok(Self { submissions, shared, last_resolved_names: Arc::default() })
@@ -179,7 +178,7 @@ impl Client {
         options: &SessionOptions,
         moved_names: Option<MovedNames>,
     ) -> Session {
-        let windows = Windows::new(options.sheds_load, self.shared.limited_bytes.clone());
+        let windows = self.shared.create_windows(options.sheds_load);
         let origin = if options.key.is_some() { Origin::OpenedByKey } else { Origin::Anonymous };
         Session::new(self, opened, origin, options.cleanup, windows, moved_names)
     }
@@ -190,7 +189,7 @@ impl Client {
         let response = self.send_request(request).await?;
         let opened = OpenedSession::from_response(response, generate_process_id())?;
         let opened = take_over_session(self, opened, Cleanup::Manual).await?;
-        let windows = Windows::new(false, self.shared.limited_bytes.clone());
+        let windows = self.shared.create_windows(false);
         Ok(Session::new(self, opened, Origin::Resumed, Cleanup::Manual, windows, None))
     }
 

@@ -21,6 +21,7 @@ use crate::{
     ClientStatistics, Error, Result,
     discovery::{Discovery, apply_connect_timeout},
     dispatch::{Action, Dispatcher, Submission},
+    window::Windows,
 };
 
 const EVENT_QUEUE_CAPACITY: usize = 64;
@@ -30,7 +31,16 @@ pub(crate) struct SharedState {
     pub discovery: Discovery,
     pub statistics: Mutex<ClientStatistics>,
     /// The unacknowledged messages of the sessions that shed load.
-    pub limited_bytes: Arc<AtomicUsize>,
+    pub shedding_bytes: Arc<AtomicUsize>,
+    /// Those of the other sessions.
+    pub waiting_bytes: Arc<AtomicUsize>,
+}
+
+impl SharedState {
+    pub fn create_windows(&self, sheds_load: bool) -> Windows {
+        let client_bytes = if sheds_load { &self.shedding_bytes } else { &self.waiting_bytes };
+        Windows::new(sheds_load, client_bytes.clone())
+    }
 }
 
 /// Distinguishes successive connections to one node.

@@ -21,6 +21,9 @@ use crate::{
 
 /// Holds a module, or a rejection whose causes all have the largest body.
 const MAX_SERVER_FRAME_BYTES: usize = 64 << 20;
+/// The HTTP/2 library ends a connection whose unread frames, at 256 bytes each, exceed half of this.
+/// The window of the only stream, 2 MiB, fills first and bounds the memory.
+const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
 
 pub(crate) struct GrpcTransport {
     tls: ClientTlsConfig,
@@ -48,6 +51,7 @@ impl GrpcTransport {
         let server_name = expected_node.map_or(TLS_SERVER_NAME.into(), format_node_tls_name);
         let connect = async {
             let endpoint = Endpoint::from_shared(format!("https://{address}"))?
+                .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
                 .max_frame_size(vatwork_api::MAX_HTTP2_FRAME_BYTES);
             endpoint.tls_config(self.tls.clone().domain_name(server_name))?.connect().await
         };

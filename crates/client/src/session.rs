@@ -56,7 +56,8 @@ pub struct SessionOptions {
     pub idle_timeout: Duration,
     pub cleanup: Cleanup,
     /// For independent calls. Under overload, excess messages then fail with [`Error::Overloaded`], which bounds
-    /// latency and memory, and later ones are delivered without them. By default a message waits for its turn, and
+    /// latency and memory, and later ones are delivered without them. By default a message waits for its turn, up to
+    /// 1 GiB for the client, and
     /// after a refusal the later ones to its target fail until the application has read one of those errors.
     pub sheds_load: bool,
 }

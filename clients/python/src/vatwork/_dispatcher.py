@@ -312,6 +312,8 @@ class Dispatcher:
                 submissions += (*lane.unacknowledged.values(), *lane.unsent)
             for submission in sorted(submissions, key=lambda item: item.serial_number):
                 submission.set_error(error)
+                if submission.permit:
+                    submission.permit.release(is_answered=True)
         self._queues.clear()
 
     def _start_attempt(self, queue: RequestQueue, lane: Lane, now: float) -> Request:

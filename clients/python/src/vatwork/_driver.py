@@ -3,36 +3,26 @@
 import contextlib
 import math
 import os
-import random
 import threading
 import time
-from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Future
 from queue import Empty, SimpleQueue
 from typing import cast
 
-from vatwork._dispatcher import Dispatcher, Submission
-from vatwork._stream import Stream
+from vatwork._connections import Connections
+from vatwork._dispatcher import Dispatcher, Submission, copy_error
+from vatwork._stream import StreamEvent
 from vatwork._waiters import Waiters
 from vatwork.config import ClientConfig
-from vatwork.errors import ClientClosedError, UnauthenticatedError, UnreachableError, VatworkError
+from vatwork.errors import ClientClosedError, VatworkError
 from vatwork.pending import PendingOperation, Result, Steps
 from vatwork.v1.gateway_pb2 import Response, ServerFrame, Topology
 from vatwork.v1.session_pb2 import AllocatedId
 
-RECONNECT_DELAY_S = 0.1
 MAINTENANCE_INTERVAL_S = 0.25
-# How long every reachable node may refuse the token. A new token takes a moment to reach them.
-REFUSAL_TIMEOUT_S = 2.0
 CLOSING_TIMEOUT_S = 2.0
 
-Event = Submission | tuple[Stream, ServerFrame | VatworkError] | None
-
-
-def close_unused_stream(stream: Future[Stream]) -> None:
-    if stream.exception() is None:
-        stream.result().close()
+Event = Submission | StreamEvent | None
 
 
 class Driver:
@@ -46,22 +36,28 @@ class Driver:
         """Cleanup that `close` attempts for up to `CLOSING_TIMEOUT_S` in total."""
         self.takeover_listeners: set[Callable[[AllocatedId, int], None]] = set()
         """Called with the ID of each session that this client takes over, and its new owner."""
-        self._config = config
         self._process_id = os.getpid()
-        self._addresses = deque(random.sample(config.endpoints, len(config.endpoints)))
         self._dispatcher = Dispatcher()
         self._events: SimpleQueue[Event] = SimpleQueue()
         self._is_closing = self._has_stopped = False
         self._state_waiters = Waiters()
         self._final_error: VatworkError | None = None
         """Set before the driver's thread reads `_events` for the last time."""
-        self._stream = self._open_stream()
-        self._next_stream: Future[Stream] | None = None
-        """Opens on another thread after an ack timeout, while `_stream` serves other sessions."""
-        threading.Thread(target=self._run, name="vatwork-driver", daemon=True).start()
+        self._connections = Connections(config, self._events.put)
+        try:
+            threading.Thread(target=self._run, name="vatwork-driver", daemon=True).start()
+            self._state_waiters.wait_until(
+                lambda: self._has_stopped or self._connections.topology is not None, math.inf
+            )
+        except BaseException:
+            self._is_closing = True
+            raise
+        if self._final_error is not None:
+            raise copy_error(self._final_error)
 
     def get_topology(self) -> Topology:
-        return self._stream.topology
+        assert self._connections.topology is not None
+        return self._connections.topology
 
     def check_process(self) -> None:
         """A forked process has neither the driver's thread nor a usable stream."""
@@ -96,7 +92,6 @@ class Driver:
             with contextlib.suppress(VatworkError):
                 PendingOperation(task(), max(0, deadline - time.monotonic())).wait_for_result()
         self._is_closing = True
-        self._state_waiters.wake_ready()
         self._events.put(None)
         self._wait_until_stopped()
 
@@ -110,9 +105,7 @@ class Driver:
         except VatworkError as error:
             final_error = error
         finally:
-            self._stream.close()
-            if self._next_stream:
-                self._next_stream.add_done_callback(close_unused_stream)
+            self._connections.close()
             # In submission order, so that a session's `close` fails after its earlier commands.
             self._dispatcher.fail_submissions(final_error)
             self._final_error = final_error
@@ -130,28 +123,16 @@ class Driver:
                 maintenance_time = now + MAINTENANCE_INTERVAL_S
                 for task in self.maintenance_tasks.copy():
                     task(now)
-            self._stream.send_requests(self._dispatcher.take_requests(now))
-            deadline = min(maintenance_time, self._dispatcher.get_deadline(now))
+            is_stalled = self._dispatcher.is_stalled(now)
+            deadline = min(maintenance_time, self._connections.poll(now, is_stalled))
+            if stream := self._connections.active:
+                stream.send_requests(self._dispatcher.take_requests(now))
+                deadline = min(deadline, self._dispatcher.get_deadline(now))
             for event in self._take_events(max(0, deadline - now)):
-                self._handle_event(event)
-            if self._next_stream:
-                if self._next_stream.done():
-                    self._replace_stream()
-            elif self._dispatcher.is_stalled(time.monotonic()):
-                self._next_stream = Future()
-                threading.Thread(
-                    target=self._open_next_stream,
-                    args=(self._next_stream,),
-                    name="vatwork-connector",
-                    daemon=True,
-                ).start()
-
-    def _open_next_stream(self, next_stream: Future[Stream]) -> None:
-        try:
-            next_stream.set_result(self._open_stream())
-        except Exception as error:
-            next_stream.set_exception(error)
-        self._events.put(None)
+                if isinstance(event, Submission):
+                    self._dispatcher.add_submission(event)
+                elif event is not None:
+                    self._handle_stream_event(event, time.monotonic())
 
     def _take_events(self, timeout_s: float) -> list[Event]:
         try:
@@ -160,53 +141,16 @@ class Driver:
             return []
         return [first_event, *(self._events.get() for _ in range(self._events.qsize()))]
 
-    def _handle_event(self, event: Event) -> None:
-        if isinstance(event, Submission):
-            self._dispatcher.add_submission(event)
-        elif event is not None and event[0] is self._stream:
-            match event[1]:
-                case ServerFrame() as frame:
-                    self._dispatcher.handle_frame(frame, time.monotonic())
-                case UnreachableError() | UnauthenticatedError():
-                    self._replace_stream()
-                case error:
-                    raise error
-
-    def _replace_stream(self) -> None:
-        self._stream.close()
-        self._dispatcher.handle_stream_loss(time.monotonic())
-        next_stream, self._next_stream = self._next_stream, None
-        if next_stream:
-            with contextlib.suppress(UnreachableError, UnauthenticatedError):
-                self._stream = next_stream.result()
-                return
-        refusal_deadline = math.inf
-        while not self._state_waiters.wait_until(lambda: self._is_closing, RECONNECT_DELAY_S):
-            try:
-                self._stream = self._open_stream()
-                return
-            except UnreachableError:
-                refusal_deadline = math.inf
-            except UnauthenticatedError:
-                if time.monotonic() >= refusal_deadline:
-                    raise
-                refusal_deadline = min(refusal_deadline, time.monotonic() + REFUSAL_TIMEOUT_S)
-
-    def _open_stream(self) -> Stream:
-        """Tries each known address once, the most recently used one last."""
-        failures, refusals = [], []
-        for address in list(self._addresses):
-            if self._is_closing:
-                break
-            self._addresses.rotate(-1)
-            try:
-                stream = Stream(self._config, address, self._events.put)
-            except UnreachableError as error:
-                failures.append(str(error))
-                continue
-            except UnauthenticatedError as error:
-                refusals.append(error)
-                continue
-            self._addresses.extendleft(set(stream.topology.nodes.values()) - set(self._addresses))
-            return stream
-        raise refusals[0] if refusals else UnreachableError("; ".join(failures))
+    def _handle_stream_event(self, event: StreamEvent, now: float) -> None:
+        stream, previous_stream = event[0], self._connections.active
+        match event[1]:
+            case ServerFrame() as frame:
+                if stream is previous_stream:
+                    self._dispatcher.handle_frame(frame, now)
+            case Topology() as topology:
+                self._connections.handle_topology(stream, topology, now)
+                self._state_waiters.wake_ready()
+            case error:
+                self._connections.handle_failure(stream, error, now)
+        if previous_stream and previous_stream is not self._connections.active:
+            self._dispatcher.handle_stream_loss(now)

@@ -14,7 +14,6 @@ from queue import Empty, SimpleQueue
 from typing import Any
 
 Predicate = Callable[[], bool]
-"""Once true, it stays true."""
 
 
 class Waiters(dict[Callable[[], object], Predicate]):

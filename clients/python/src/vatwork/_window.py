@@ -9,6 +9,7 @@ import math
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 
+from vatwork._waiters import Waiters
 from vatwork.errors import Overload, OverloadedError
 
 MAX_UNACKNOWLEDGED_BYTES = 128 << 20
@@ -30,9 +31,10 @@ CLIENT_OVERLOAD = Overload("client_queue")
 
 @dataclass(slots=True)
 class ClientBudget:
-    """Shared by a client's windows."""
+    """Shared by a client's windows with the same `sheds_load`."""
 
     unacknowledged_bytes: int = 0
+    waiters: Waiters = field(default_factory=Waiters)
 
 
 @dataclass(slots=True)
@@ -96,17 +98,22 @@ class Window:
             0, self.issued_serial_number - self.entered_serial_number
         )
 
-    def check_capacity(self, now: float) -> None:
-        """Raises `OverloadedError` if the session sheds load and a message would exceed a limit."""
-        if not self.sheds_load:
-            return
-        if self.count_messages() >= self.get_limit(now):
+    def has_free_bytes(self) -> bool:
+        """A window can take only as many bytes as remain free, so it leaves some for the others."""
+        weighted_bytes = self.budget.unacknowledged_bytes + self.unacknowledged_bytes
+        return weighted_bytes < MAX_UNACKNOWLEDGED_BYTES
+
+    def wait_for_capacity(self, now: float, timeout_s: float) -> None:
+        """Raises `OverloadedError` after `timeout_s`, or at once if the session sheds load."""
+        if self.sheds_load and self.count_messages() >= self.get_limit(now):
             raise OverloadedError(RETRY_DELAY_S, self.overload)
-        if self.budget.unacknowledged_bytes + self.unacknowledged_bytes >= MAX_UNACKNOWLEDGED_BYTES:
+        if not self.budget.waiters.wait_until(
+            self.has_free_bytes, 0 if self.sheds_load else timeout_s
+        ):
             raise OverloadedError(RETRY_DELAY_S, CLIENT_OVERLOAD)
 
     def issue_permit(self, now: float, argument_bytes: int) -> "Permit":
-        byte_count = MESSAGE_OVERHEAD_BYTES + argument_bytes if self.sheds_load else 0
+        byte_count = MESSAGE_OVERHEAD_BYTES + argument_bytes
         self.issued_serial_number = serial_number = self.issued_serial_number + 1
         return Permit(self, now, serial_number, self.count_messages(), byte_count)
 
@@ -192,3 +199,4 @@ class Permit:
         self.window.add_bytes(-self.byte_count)
         self.window.unanswered_count -= is_answered
         self.byte_count = 0
+        self.window.budget.waiters.wake_ready()

@@ -41,7 +41,7 @@ class Client:
         if not isinstance(config, ClientConfig):
             config = ClientConfig.from_file(config)
         self._driver = Driver(config, timeout_s)
-        self._budget = ClientBudget()
+        self._budgets = {sheds_load: ClientBudget() for sheds_load in (False, True)}
         # A program that opens a session in one of these shards may have chosen it by that name.
         self._last_resolved_names: dict[int, str] = {}
 
@@ -64,8 +64,8 @@ class Client:
 
         The default `shard` is a random one, or with a `key` the first. The session expires
         `idle_timeout_s` after the client stops keeping it alive. Under overload, excess messages
-        wait in memory. With `sheds_load`, which is for independent calls, they raise
-        `OverloadedError`, and later ones run without them.
+        wait in memory, and submitting blocks while that is full. With `sheds_load`, which is for
+        independent calls, they raise `OverloadedError`, and later ones run without them.
 
         Returning to a session fences the process that had it, unless that has made only calls with
         idempotency keys. Without `takes_over`, this process is the one limited to such calls.
@@ -145,7 +145,7 @@ class Client:
         if takes_over:
             for listener in self._driver.takeover_listeners.copy():
                 listener(opened.session, process)
-        windows = Windows(self._budget, sheds_load)
+        windows = Windows(self._budgets[sheds_load], sheds_load)
         return Session(self._driver, opened, process, windows, key is not None, key_check)
 
     def _resolve_name(self, name: str) -> Steps[str]:

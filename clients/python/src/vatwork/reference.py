@@ -32,7 +32,7 @@ class Reference:
         return self.session._submit_message(self, method, arguments).wait_for_result()
 
     def start_call(self, method: str, /, **arguments: object) -> Pending:
-        """Submits a call without waiting. Calls to one component are delivered in this order."""
+        """Blocks only while the buffer is full. Calls to one component keep this order."""
         return self.session._submit_message(self, method, arguments)
 
     def call_with_key(self, idempotency_key: str, method: str, /, **arguments: object) -> Any:

@@ -243,7 +243,7 @@ class Session:
         now, order_group = time.monotonic(), target._counter >> ORDER_GROUP_SHIFT
         _codec.check_identifier("method", method)
         window = self._windows.get_window(now, order_group, method)
-        window.check_capacity(now)
+        window.wait_for_capacity(now, self._driver.timeout_s)
         # Filling in nested messages copies the arguments once; constructing them, at every level.
         request = Request()
         command = request.session.submit
@@ -255,7 +255,7 @@ class Session:
         # A name without an order group, such as a promise, may reach any component.
         is_session_ordered = order_group == 0 and idempotency_key is None
         lane = SpecialLane.SESSION if is_session_ordered else order_group
-        permit = window.issue_permit(now, body_bytes)
+        permit = window.issue_permit(time.monotonic(), body_bytes)
         is_chained = idempotency_key is None and not window.sheds_load
         chain = self._chains.setdefault(order_group, Chain()) if is_chained else None
         return self._submit_request(request, lane, idempotency_key, permit, chain)

@@ -45,6 +45,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// How long every node may refuse the client before its requests fail. A new token takes a moment
 /// to reach every node.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long after it is missing a standby connection is opened, so that a brief client opens none.
+const STANDBY_DELAY: Duration = Duration::from_secs(1);
 /// The slowest link on which a large request does not time out.
 const MIN_BYTES_PER_MILLISECOND: usize = 256;
 
@@ -100,8 +102,7 @@ pub struct ClientStatistics {
     pub last_overload: Option<Overload>,
     /// Established connections that were lost.
     pub reconnect_count: u64,
-    /// The current size of the requests not yet saved. Only the application limits those of
-    /// a session that does not shed load.
+    /// The current size of the requests not yet saved.
     pub unacknowledged_bytes: usize,
 }
 
@@ -126,6 +127,8 @@ pub(crate) struct Dispatcher {
     routes: Routes,
     connections: Connections,
     next_tick_at: Instant,
+    /// `None` while no standby connection is missing.
+    next_standby_check_at: Option<Instant>,
     /// Since when each node has refused every connection. Any node's frame clears it.
     refusal_times: BTreeMap<NodeId, Instant>,
     /// Failed commands leave gaps in their sessions' sequences, so failure is permanent.
@@ -145,6 +148,7 @@ impl Dispatcher {
             routes: Routes::new(topology),
             connections: Connections::default(),
             next_tick_at: now,
+            next_standby_check_at: Some(now + STANDBY_DELAY),
             refusal_times: BTreeMap::new(),
             fatal_error: None,
             revocation_error: None,
@@ -158,7 +162,11 @@ impl Dispatcher {
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let tick_at = (!self.queues.is_empty()).then_some(self.next_tick_at);
-        tick_at.into_iter().chain(self.connections.next_flush_at).min()
+        tick_at
+            .into_iter()
+            .chain(self.connections.next_flush_at)
+            .chain(self.next_standby_check_at)
+            .min()
     }
 
     pub fn has_unsaved_commands(&self) -> bool {
@@ -242,6 +250,7 @@ impl Dispatcher {
     pub fn handle_disconnected(&mut self, now: Instant, node: NodeId, error: Error) {
         self.statistics.reconnect_count +=
             u64::from(self.connections.handle_disconnected(now, node));
+        self.next_standby_check_at.get_or_insert(now + STANDBY_DELAY);
         for (key, queue) in &mut self.queues {
             if queue.node.take_if(|queue_node| *queue_node == node).is_some() {
                 queue.reset_route();
@@ -271,6 +280,12 @@ impl Dispatcher {
     pub fn poll_actions(&mut self, now: Instant) -> Vec<Action> {
         if now >= self.next_tick_at {
             self.run_tick(now);
+        }
+        if self.next_standby_check_at.take_if(|time| now >= *time).is_some()
+            && self.fatal_error.is_none()
+            && !self.routes.request_standby_connections(now, &mut self.connections)
+        {
+            self.next_standby_check_at = Some(now + STANDBY_DELAY);
         }
         let mut ready_queues = mem::take(&mut self.ready_queues);
         ready_queues.drain(..).for_each(|key| self.send_requests(now, key));

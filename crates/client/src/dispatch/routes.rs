@@ -19,11 +19,13 @@ struct Route {
 pub(super) struct Routes {
     pub topology: Arc<Topology>,
     routes: FxHashMap<ShardId, Route>,
+    /// The node that was last tried while none was connected.
+    last_idle_node: Option<NodeId>,
 }
 
 impl Routes {
     pub fn new(topology: Arc<Topology>) -> Self {
-        Self { topology, routes: FxHashMap::default() }
+        Self { topology, routes: FxHashMap::default(), last_idle_node: None }
     }
 
     fn get_route(&mut self, shard: ShardId) -> &mut Route {
@@ -42,6 +44,25 @@ impl Routes {
         let route = self.get_route(shard);
         route.leader.take_if(|leader| *leader == node);
         route.failed_node = Some(node);
+    }
+
+    /// Keeps a connection to some node, which announces changes of the nodes. Returns whether there is one.
+    pub fn request_standby_connections(
+        &mut self,
+        now: Instant,
+        connections: &mut Connections,
+    ) -> bool {
+        if connections.iter_connected_nodes().next().is_some() {
+            return true;
+        }
+        let next_node =
+            rotate_nodes(self.topology.nodes.keys().copied(), self.last_idle_node).next();
+        self.last_idle_node =
+            self.last_idle_node.and(next_node).or(Some(self.topology.source_node));
+        if let Some(node) = self.last_idle_node {
+            connections.request_connection(now, node);
+        }
+        false
     }
 
     /// Returns the best connected node: the leader, a replica, or any node, which forwards.

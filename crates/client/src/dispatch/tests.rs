@@ -245,3 +245,18 @@ fn fewer_requests_are_in_flight_while_acknowledgements_are_slower_than_before() 
     simulation.run_for_milliseconds(30_000);
     assert_each_call_ran_once_in_order(&simulation);
 }
+
+#[test]
+fn idle_client_keeps_one_connection_to_a_node_that_answers() {
+    let mut simulation = Simulation::new(0);
+    let list_nodes = |simulation: &Simulation| {
+        Vec::from_iter(simulation.dispatcher.connections.iter_connected_nodes())
+    };
+    simulation.run_for_milliseconds(5000);
+    assert_eq!(list_nodes(&simulation), NODES[..1]);
+    simulation.silent_nodes.extend(&NODES[..2]);
+    simulation.break_connection(NODES[0]);
+    simulation.run_for_milliseconds(5000);
+    assert_eq!(list_nodes(&simulation), NODES[2..]);
+    assert_eq!(simulation.dispatcher.get_next_deadline(), None);
+}

@@ -29,6 +29,8 @@ use crate::{Error, Result};
 /// For the unacknowledged messages of all of a client's sessions that shed load. A window can take
 /// only as many bytes as remain free, so it leaves some for the others.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 128 << 20;
+/// The same for its other sessions, whose messages are meant to wait.
+const MAX_WAITING_BYTES: usize = 1 << 30;
 /// Added to the size of a message's arguments.
 const MESSAGE_OVERHEAD_BYTES: usize = 2048;
 const MIN_LIMIT: f64 = 1.0;
@@ -45,7 +47,7 @@ type WindowKey = (Option<NonZeroU32>, u64);
 /// The windows of one session.
 pub(crate) struct Windows {
     sheds_load: bool,
-    /// The sum of `unacknowledged_bytes` over the client's windows.
+    /// The sum of `unacknowledged_bytes` over the client's windows with this `sheds_load`.
     client_bytes: Arc<AtomicUsize>,
     table: Mutex<WindowTable>,
 }
@@ -119,7 +121,8 @@ impl Windows {
         windows.entry(key).or_insert_with(create_window).clone()
     }
 
-    /// Fails with [`Error::Overloaded`] if the session sheds load and the message exceeds a limit.
+    /// Fails with [`Error::Overloaded`] if the message exceeds the client's memory or, in a session
+    /// that sheds load, the window's limit.
     pub fn acquire_permit(
         &self,
         now: Instant,
@@ -130,22 +133,20 @@ impl Windows {
         let window =
             self.get_window(now, (get_order_group(target), FxBuildHasher.hash_one(method)));
         let mut state = window.state.lock();
-        let mut byte_count = 0;
-        if self.sheds_load {
-            let refuse = |overload| Err(Error::Overloaded { retry_after: RETRY_DELAY, overload });
-            if let Some(reduction) = state.reduction
-                && state.unanswered_count as f64 >= state.get_limit(now)
-            {
-                return refuse(reduction.overload);
-            }
-            let weighted_bytes = self.client_bytes.load(Relaxed) + state.unacknowledged_bytes;
-            if weighted_bytes >= MAX_UNACKNOWLEDGED_BYTES {
-                return refuse(CLIENT_OVERLOAD);
-            }
-            byte_count = MESSAGE_OVERHEAD_BYTES + argument_bytes;
-            state.unacknowledged_bytes += byte_count;
-            self.client_bytes.fetch_add(byte_count, Relaxed);
+        let refuse = |overload| Err(Error::Overloaded { retry_after: RETRY_DELAY, overload });
+        if let Some(reduction) = state.reduction
+            && self.sheds_load
+            && state.unanswered_count as f64 >= state.get_limit(now)
+        {
+            return refuse(reduction.overload);
         }
+        let max_bytes = if self.sheds_load { MAX_UNACKNOWLEDGED_BYTES } else { MAX_WAITING_BYTES };
+        if self.client_bytes.load(Relaxed) + state.unacknowledged_bytes >= max_bytes {
+            return refuse(CLIENT_OVERLOAD);
+        }
+        let byte_count = MESSAGE_OVERHEAD_BYTES + argument_bytes;
+        state.unacknowledged_bytes += byte_count;
+        self.client_bytes.fetch_add(byte_count, Relaxed);
         state.unanswered_count += 1;
         state.unsent_count += 1;
         let position = state.unanswered_count;

@@ -45,6 +45,17 @@ fn unacknowledged_bytes_are_bounded_and_one_target_leaves_capacity_for_another()
 }
 
 #[test]
+fn waiting_messages_are_bounded_too() {
+    let (windows, now) = (Windows::new(false, Arc::default()), Instant::now());
+    let acquire_permit = |group| windows.acquire_permit(now, create_name(group, 1), "add", 1 << 20);
+    let mut permits = Vec::from_iter((0..1000).map_while(|_| acquire_permit(1).ok()));
+    assert_eq!(permits.len(), 512);
+    assert!(acquire_permit(2).is_ok());
+    permits[0].release_bytes();
+    assert!(acquire_permit(1).is_ok());
+}
+
+#[test]
 fn refusals_of_one_round_trip_cut_the_limit_once_and_it_grows_back() {
     let (windows, start) = create_reduced_windows(true);
     for (seconds, expected_count) in [(0, 75), (1, 150), (2, 1200), (5, MAX_MESSAGE_COUNT)] {
