@@ -84,6 +84,7 @@ open bugs.
 - [An oracle for the order of proofs and timers](design/order-oracle.md)
 - [Limiting outcomes before their commit](design/outcomes-before-commit.md)
 - [A pause after a delivery that exceeds its write window](design/overdraft-pause.md)
+- [Each message names its payer](design/payers.md)
 - [Performance of releases 0.1 to 0.3](design/performance-up-to-0.3.md)
 - [Placement and distribution of the cluster map](design/placement-and-map-distribution.md)
 - [Planted bugs](design/planted-bugs.md)

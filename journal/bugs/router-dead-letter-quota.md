@@ -8,7 +8,6 @@ Before [such failures left dead letters](one-way-tail-call.md), it succeeded.
 **Cause.** The router is the sender of its tail call, so it is charged for that dead letter and its arguments. `settle_one_way_result` charges it for a deferred result's letter too.
 The client's quota counts neither.
 
-**Open.** No fix was attempted. The letter could be charged to the sender of the first message, but that sender can be in another shard or a session that has ended,
-and a tail call does not carry it. The fix that introduced these letters was kept, because a silently lost payment is worse than a full quota.
+**Fix.** Such a letter is charged to [the origin of the first message](../design/payers.md).
 
-**Test.** `known/refused_tail_calls_fill_router_quota`, an expected failure.
+**Test.** `known/refused_tail_calls_fill_router_quota`, also with `--promise`.

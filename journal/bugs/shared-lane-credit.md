@@ -23,3 +23,5 @@ while the relay was suspended, together send over 256 MiB to a queue that does n
 **Tests.** The reproductions `stress/shared_http_lane`, `stress/retries_prolong_refusal` and `clients/one_way_send_blocks_http_callers`.
 
 **Cost.** HTTP sends that outrun a downstream component get 429 earlier, whichever client makes them.
+
+**Replaced.** Each [client has its own lane](../design/payers.md) after all, and the overdraft, the marks and the probes are deleted.

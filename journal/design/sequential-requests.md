@@ -22,6 +22,8 @@ target's shard which lane to use. So no stored message changed its format, and c
 
 `vatwork call` opens a session for each command and had the same fault, so the option is part of the protocol.
 
+Since 0.4 each client has [its own such lane](payers.md).
+
 ## Names
 
 A node cached each name until a monitor reported the component's termination. A node that was paused during `terminate` and `deploy` then acknowledged a

@@ -73,7 +73,7 @@ These are single runs of a development build, on three nodes of a machine with a
 ## What remains
 
 - Later in that `recursive-spawn`, leadership moved five times and bystanders waited up to 2.3 s. Single turns took 0.55 s of CPU, probably new leaders that loaded the lanes of the whole tree.
-- The lanes of one inbox take turns by sender, not by tree. A tree that floods one component delays that component's other senders.
+- The lanes of one inbox [take turns by root](payers.md), but within one tree by sender.
 - A terminated member's queued one-way messages become its dead letters, which are discarded one component at a time.
 - The components of a tree that release 0.1 stored are all roots.
 - A component that was lost with its shard has no `Admin`, so each of its children's trees needs its own command.

@@ -1,10 +1,5 @@
-# test: fail
-# test: fail --promise
-# known issue: Security
-# trigger: A client sends many one-way messages to a method whose tail call or deferred result fails
-# effect: The dead letters [fill that component's quota](journal/bugs/router-dead-letter-quota.md) instead of the
-#   client's, and it traps for other callers.
-# avoid: Discard the dead letters, and revoke the token.
+# test: pass
+# test: pass --promise
 """A client's failed one-way messages must count toward its own quota, and not stop a component for other callers.
 
 A client sends one-way orders to a router without state, whose method makes a tail call to a ledger that refuses them.

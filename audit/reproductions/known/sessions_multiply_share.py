@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Security
-# trigger: A client opens many sessions, or a spawn tree floods one component
-# effect: It gets [more than its share](journal/design/spawn-trees.md#what-remains) of that component's turns.
-# avoid: Revoke the token, or run `terminate --tree`.
+# test: pass
 """Two tokens with equal backlogs must get similar shares of a component's turns, however many sessions each opens.
 
 The calls are queued while the component is suspended. In the control each token has one session.

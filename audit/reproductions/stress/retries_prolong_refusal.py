@@ -1,16 +1,15 @@
 # test: pass
-"""A method must be admitted again once it no longer feeds the queue that overdrew its component's credit.
+"""A client's HTTP requests must proceed once its method no longer feeds the queue that took its component's credit.
 
-HTTP sends make `relay` feed a suspended component until they get 429. `relay` then gets a healthy target, and a client
-retries a small send once a second. With --control the client first waits for 8 s.
+HTTP sends make `relay` feed a suspended component, so they are held. Another client gives `relay` a healthy target, and
+the first then makes a call. With --control the component is not suspended.
 """
 
 import json
-import time
 
 from harness import IS_CONTROL, Cluster, build_module, exit_with_verdict
 
-RETRY_COUNT = 30
+TIMEOUT_S = 30
 
 
 def run_scenario():
@@ -22,21 +21,21 @@ def run_scenario():
         def set_target(name):
             cluster.run_json("call", "relay", "set_target", json.dumps({"target": {"$ref": f"root:{name}"}}))
 
-        def send_document(byte_count):
-            path = "/v1/components/relay/send/forward_document"
-            return cluster.send_http("POST", path, {"byte_count": byte_count})[0]
-
+        sender = cluster.run_command("token", "create", "sender", "--root", "relay").stdout.strip()
         set_target("archive")
-        cluster.run_json("suspend", "archive")
-        assert any(send_document(500_000) == 429 for _ in range(60)), "no send was refused"
+        if not IS_CONTROL:
+            cluster.run_json("suspend", "archive")
+        for _ in range(60):
+            path = "/v1/components/relay/send/forward_document"
+            status, text = cluster.send_http("POST", path, {"byte_count": 500_000}, sender)
+            assert status == 200, text
+        queued_count = cluster.run_json("inspect", "relay")["summary"]["queued_event_count"]
+        assert IS_CONTROL or queued_count > 0, "no send was held"
         set_target("standby")
-        time.sleep(8 if IS_CONTROL else 0)
-        statuses = []
-        while len(statuses) < RETRY_COUNT and 200 not in statuses:
-            statuses.append(send_document(1))
-            time.sleep(1)
+        path = "/v1/components/relay/call/get_constant"
+        status, _ = cluster.send_http("POST", path, token=sender, timeout_s=TIMEOUT_S)
         print(cluster.run_command("list").stdout)
-        return 200 not in statuses, f"statuses={statuses}"
+        return status != 200, f"status={status} after queued_count={queued_count}"
 
 
 exit_with_verdict(run_scenario)

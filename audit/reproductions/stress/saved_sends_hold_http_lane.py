@@ -1,10 +1,5 @@
-# test: fail
-# known issue: Hangs and crashes
-# trigger: HTTP sends that were already saved, or hours of retried ones, make a component send over 256 MiB to another
-#   that does not drain
-# effect: Every HTTP and command-line call to the first component waits.
-# avoid: Resume or terminate the second component.
-"""Saved HTTP sends that exhaust a relay's overdraft must not hold another client's call, which sends nothing.
+# test: pass
+"""Saved HTTP sends that exhaust a relay's credit must not hold another client's call, which sends nothing.
 
 They are saved while the relay is suspended, and make it send 280 MB to a suspended component, or 14 MB in the control.
 """

@@ -1,5 +1,7 @@
 //! System-wide identities, and the messages that carry them.
 
+mod stored_message;
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -9,6 +11,7 @@ use vatwork_types::{ComponentId, Epoch, ShardId, TokenId, TraceId};
 use crate::{
     location::get_location,
     names::get_root_name,
+    quota::payers::Payer,
     references::bodies::{BodyId, find_body},
 };
 
@@ -35,6 +38,9 @@ pub struct Sender {
 impl fmt::Display for Sender {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.holder.is_session {
+            true if let Some(client) = self.holder.as_client() => {
+                write!(formatter, "client {client}")
+            }
             true => self.holder.to_session(self.shard).fmt(formatter),
             false => self.to_component().fmt(formatter),
         }
@@ -322,9 +328,10 @@ pub struct RetryChain {
     pub incarnation: Incarnation,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Message {
     pub sender: Sender,
+    pub payer: Payer,
     pub target: Identity,
     pub method: String,
     pub arguments: Value<Identity>,
@@ -349,9 +356,10 @@ impl Message {
         arguments: Value<Identity>,
         trace: TraceId,
     ) -> Self {
-        let (reply, retry, forward_count, preceding_notification_end) = Default::default();
+        let (payer, reply, retry, forward_count, preceding_notification_end) = Default::default();
         Self {
             sender,
+            payer,
             target,
             method,
             arguments,

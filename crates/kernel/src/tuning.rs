@@ -78,10 +78,6 @@ pub const MAX_OVERDRAFT_DELAY: Duration = Duration::from_secs(10);
 pub const MIN_CREDIT_REVIEW_INTERVAL: Duration = Duration::from_micros(1 << 12);
 pub const MAX_CREDIT_REVIEW_INTERVAL: Duration = Duration::from_micros(1 << 17);
 pub const QUEUE_REPORT_LIFETIME: Duration = Duration::from_secs(2);
-/// The lane that all clients' sequential messages share is held only at this multiple of the credit.
-pub const SHARED_LANE_CREDIT_COUNT: u64 = 256;
-/// A method that is refused for that lane gets one message through at least this often.
-pub const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 
 // A report outlasts several lost queries.
 const _: () =

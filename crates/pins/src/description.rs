@@ -56,10 +56,17 @@ impl Description {
     /// Succeeds if every value of `root` that `old` encodes has the same meaning for `self`.
     pub fn check_readable(&self, old: &Self, root: &str) -> Result<(), String> {
         let new_layout = self.roots.get(root).ok_or("it was removed")?;
-        let mut pending_layouts = vec![("it".to_owned(), &old.roots[root], new_layout)];
+        let mut pending_layouts = vec![("it".to_owned(), &*old.roots[root], &**new_layout)];
         let mut compared_types = BTreeSet::new();
         while let Some((owner, old_layout, new_layout)) = pending_layouts.pop() {
             let describe_change = || format!("{owner} was `{old_layout}` and is `{new_layout}`");
+            if let Some(old_payload) = old_layout.strip_prefix("option ")
+                && let Some(new_payload) =
+                    self.types.get(new_layout).and_then(Definition::find_option_payload)
+            {
+                pending_layouts.push((owner, old_payload, new_payload));
+                continue;
+            }
             if old_layout.split(' ').count() != new_layout.split(' ').count() {
                 return Err(describe_change());
             }
@@ -71,7 +78,7 @@ impl Description {
                         new_type.check_members(old_type).map_err(|e| format!("{old_word} {e}"))?;
                         let members = old_type.members.values().zip(new_type.members.values());
                         pending_layouts.extend(members.map(|((name, old), (_, new))| {
-                            (format!("{old_word}.{name}"), old, new)
+                            (format!("{old_word}.{name}"), &**old, &**new)
                         }));
                     }
                     _ => return Err(describe_change()),
@@ -83,6 +90,13 @@ impl Description {
 }
 
 impl Definition {
+    /// An enum whose first variant is empty reads an `Option` of the layout of its second.
+    fn find_option_payload(&self) -> Option<&str> {
+        let [first, second] =
+            [0, 1].map(|index| self.members.get(&index).map(|(_, layout)| &**layout));
+        second.filter(|_| self.is_enum && first == Some("unit"))
+    }
+
     /// An enum can gain variants at its end. A member can get a name that no other member had.
     fn check_members(&self, old: &Self) -> Result<(), String> {
         let (old_count, new_count) = (old.members.len(), self.members.len());

@@ -15,7 +15,7 @@ use super::one_way_results::COMMITTED_TARGET;
 use crate::{
     Kernel,
     identity::{HolderId, Identity, Message, Sender},
-    quota::get_dead_letter_charge,
+    quota::{get_dead_letter_charge, payers::Payer},
     storage::{
         rows::{Component, Event, Lane, StoredDeadLetter},
         schema::{ComponentKey, DeadLetterContextKey, DeadLetterKey, FailedWatcherKey, WatcherKey},
@@ -164,13 +164,14 @@ impl Kernel {
         match self.take_dead_letter(component, sequence)? {
             Event::Message(mut message) if is_recipient => {
                 (message.sender, message.preceding_notification_end) = (requester, 0);
+                message.payer = Payer::Sender;
                 // A proof may have to wait for a join, which completes in `Lane::Notifications`.
                 let has_proof = message.iter_proofs().next().is_some();
                 let lane = if has_proof { Lane::Messages(requester) } else { Lane::Notifications };
                 self.push_event(component, lane, Event::Message(message));
             }
             Event::Message(mut message) => {
-                message.sender = parent.unwrap_or(requester);
+                (message.sender, message.payer) = (parent.unwrap_or(requester), Payer::Sender);
                 message.set_token(token);
                 // The requester's token was not checked for this message's method.
                 if matches!(message.target, Identity::Admin(_)) {

@@ -87,6 +87,7 @@ impl Kernel {
         let message = if let Event::Message(message) = &event { Some(message) } else { None };
         let is_retry = message.is_some_and(|message| message.retry.length > 0);
         self.scheduler.open_inbox(component, || self.store.get_owners(component));
+        self.assign_share(component, lane, &event);
         let bounds = self.store.get_slot(LaneKey(component, lane)).get_or_insert_default();
         let (old_class, old_count) =
             (classify_lane(lane, bounds), count_foreground_messages(lane, bounds));
@@ -104,11 +105,20 @@ impl Kernel {
             self.adjust_queued_retries(component, 1);
         }
         if let Some(message) = message {
-            self.signal_levels(component, lane, new_count, message);
+            self.signal_levels(component, new_count, message);
             self.add_charge(get_message_charge(message));
         }
         self.check_lane_credit(component, lane, lane_length, &event);
         self.store.insert(EventKey(component, lane, index), event);
+    }
+
+    /// `event` is or was in `lane`, which is not empty or about to get it. Retries take turns by sender alone.
+    fn assign_share(&mut self, component: HolderId, lane: Lane, event: &Event) {
+        if let (Lane::Messages(_), Event::Message(message)) = (lane, event)
+            && let Some(share) = message.payer.get_share().filter(|_| message.retry.length == 0)
+        {
+            self.scheduler.assign_share(component, lane, share);
+        }
     }
 
     pub(crate) fn pop_event(&mut self, component: HolderId, lane: Lane) -> Event {
@@ -138,6 +148,10 @@ impl Kernel {
         self.order_popped_event(component, lane, index);
         self.remove_from_proof_order(component, (lane, index), new_class.is_none());
         let event = self.store.remove(EventKey(component, lane, index)).expect("lane is dense");
+        if new_class.is_some() {
+            // A new leader loads the lanes without reading their events.
+            self.assign_share(component, lane, &event);
+        }
         if let Event::Message(message) = &event {
             self.remove_charge(get_message_charge(message));
             if message.retry.length > 0 {

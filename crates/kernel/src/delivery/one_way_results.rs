@@ -21,6 +21,7 @@ pub const COMMITTED_TARGET: Identity = Identity::StaleResolver;
 pub struct OneWayResult {
     /// The component that received the message.
     component: HolderId,
+    /// That of the message's [origin](Message::get_origin).
     sender: Sender,
     method: String,
     trace: TraceId,
@@ -34,7 +35,7 @@ impl Kernel {
         message: &Message,
         promise: PromiseId,
     ) {
-        let Message { sender, trace, .. } = *message;
+        let (sender, trace) = (message.get_origin().sender, message.trace);
         let row = OneWayResult { component, sender, method: message.method.clone(), trace };
         self.store.insert(OneWayResultKey(promise), row);
     }
@@ -61,9 +62,7 @@ impl Kernel {
         let arguments = create_plain_value(&format!(
             "not kept: the message of sender={sender} ran, and its deferred result was rejected"
         ));
-        // The sender may be a session that has ended, so `component` is charged for the letter.
-        let owner = self.get_sender(component);
-        let message = Message::new(owner, COMMITTED_TARGET, method, arguments, trace);
+        let message = Message::new(sender, COMMITTED_TARGET, method, arguments, trace);
         let reason = find_root_cause(rejection);
         self.record_dead_letter(component, Event::Message(Box::new(message)), reason);
     }

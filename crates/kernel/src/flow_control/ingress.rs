@@ -2,15 +2,15 @@
 //!
 //! A call that is delivered in the batch that admits it writes only its effects. One that stays in
 //! an inbox also writes and later deletes its message, promise and pending result, which triples its
-//! cost. So each request waits for a turn of its *owner*, normally its target, and the sessions
-//! that call one target take turns. A waiting request is unacknowledged, so losing it is safe.
+//! cost. So each request waits for a turn of its *owner*, normally its target, where clients
+//! take turns, and each client's sessions take turns. A waiting request is unacknowledged, so losing it is safe.
 //! See `journal/design/ingress-queue.md`.
 
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use vatwork_types::{
-    ComponentId, MonotonicTime, SessionId, TokenId,
+    ClientId, ComponentId, MonotonicTime, SessionId, TokenId,
     request::{Principal, ReplyAddress, ShardRequest},
     session::SessionOperation,
 };
@@ -126,8 +126,8 @@ impl Gate {
 
 #[derive(Default)]
 struct OwnerQueue {
-    /// Its lanes, in the order of their turns.
-    turns: VecDeque<LaneKey>,
+    /// Each client's lanes. Both are in the order of their turns.
+    turns: VecDeque<(ClientId, VecDeque<LaneKey>)>,
     byte_count: u64,
 }
 
@@ -216,7 +216,11 @@ impl Ingress {
         });
         let lane = self.lanes.entry(key).or_default();
         if lane.requests.is_empty() {
-            queue.turns.push_back(key);
+            let client = request.principal.client;
+            match queue.turns.iter_mut().find(|(id, _)| *id == client) {
+                Some((_, keys)) => keys.push_back(key),
+                None => queue.turns.push_back((client, [key].into())),
+            }
         }
         queue.byte_count += request.estimate_size();
         lane.push_request(request);
@@ -229,13 +233,19 @@ impl Ingress {
         accepts: impl FnOnce(&WaitingRequest) -> bool,
     ) -> Option<Box<WaitingRequest>> {
         let queue = self.owners.get_mut(&owner)?;
-        let key = queue.turns[0];
+        let keys = &mut queue.turns[0].1;
+        let key = keys[0];
         let lane = self.lanes.get_mut(&key).expect("each turn has a lane");
         let request = lane.pop_request_if(accepts)?;
         queue.byte_count -= request.estimate_size();
         if lane.requests.is_empty() {
-            queue.turns.pop_front();
+            keys.pop_front();
             self.lanes.remove(&key);
+        } else {
+            keys.rotate_left(1);
+        }
+        if keys.is_empty() {
+            queue.turns.pop_front();
         } else {
             queue.turns.rotate_left(1);
         }
@@ -273,7 +283,7 @@ impl Ingress {
 #[cfg(test)]
 mod tests {
     use vatwork_types::{
-        ClientId, NodeId, ShardId,
+        NodeId, ShardId,
         session::{RequestOptions, SessionOperation},
     };
 
@@ -283,15 +293,16 @@ mod tests {
         HolderId { counter, ..HolderId::KERNEL }
     }
 
-    /// Takes the session, the target and the order of each request. Its index is its ID.
+    /// Takes the session, the target and the order of each request. Its index is its ID. Each client has ten sessions.
     fn create_ingress(requests: &[(u64, u64, Order)]) -> Ingress {
         let mut ingress = Ingress::default();
         for (request_id, &(session, target, order)) in (0..).zip(requests) {
+            let client = ClientId(session / 10);
             let (owner, session) = (get_owner(target), get_owner(session).to_session(ShardId(1)));
             let (options, operation) = (RequestOptions::default(), SessionOperation::KeepAlive);
             ingress.push_request(Box::new(WaitingRequest {
                 reply_to: ReplyAddress { node: NodeId(1), connection_id: 1, request_id },
-                principal: Principal { token: TokenId(1), client: ClientId(1), is_operator: false },
+                principal: Principal { token: TokenId(1), client, is_operator: false },
                 request: ShardRequest::Session { session, options, operation },
                 route: Route { owner, target: Some(owner.to_component(ShardId(1))), order },
                 arrival_time: MonotonicTime::default(),
@@ -313,6 +324,13 @@ mod tests {
         assert_eq!(pop_all_requests(&mut ingress, 2), [2]);
         assert_eq!(pop_all_requests(&mut ingress, 1), [0, 3, 1]);
         assert_eq!((ingress.get_head(), ingress.byte_count, ingress.gates.len()), (None, 0, 0));
+    }
+
+    #[test]
+    fn client_gains_no_turns_by_opening_sessions() {
+        let mut ingress =
+            create_ingress(&[1, 2, 3, 1, 10, 10].map(|session| (session, 1, Order::Target)));
+        assert_eq!(pop_all_requests(&mut ingress, 1), [0, 4, 1, 5, 2, 3]);
     }
 
     #[test]

@@ -191,9 +191,8 @@ impl Kernel {
             let bounds = self.store.get(LaneKey(holder, lane));
             let lane_length = bounds.map_or(0, |bounds| count_foreground_messages(lane, bounds));
             state = self.admission.describe_queue(holder, lane_length);
-            level = self
-                .find_shared_lane_level(holder, lane, message)
-                .or_else(|| self.downstream.find_fed_level(holder, endpoint?.method, now));
+            level = endpoint
+                .and_then(|endpoint| self.downstream.find_fed_level(holder, endpoint.method, now));
         } else {
             state = self.admission.describe_queue(session, 0);
             state.byte_count += self
@@ -218,7 +217,6 @@ impl Kernel {
     pub(crate) fn signal_levels(
         &mut self,
         component: HolderId,
-        lane: Lane,
         lane_length: u64,
         message: &Message,
     ) {
@@ -228,14 +226,13 @@ impl Kernel {
         {
             return;
         }
-        let credit_level = self.find_shared_lane_level(component, lane, message);
         let target = Some(self.get_component_id(component));
         let find_level = |admission: &Admission, lane_length| {
             let state = QueueState { target, ..admission.describe_queue(component, lane_length) };
             admission.decide(&state).to_level()
         };
         let own_level = find_level(&self.admission, lane_length);
-        let output_level = credit_level.or_else(|| self.find_result_level(component, message));
+        let output_level = self.find_result_level(component, message);
         if own_level.or(output_level).is_none() && !self.downstream.has_levels(now) {
             return;
         }

@@ -6,6 +6,7 @@
 //! a short queue causes no write and no traffic. See `journal/design/storage-quota.md`.
 
 pub mod disk_limits;
+pub mod payers;
 
 use serde::Serialize;
 use vatwork_abi::{Outcome, Value};
@@ -54,7 +55,7 @@ pub fn get_message_charge(message: &Message) -> Charge {
 /// `owner` keeps the letter. The watcher of a notification is still part of its state.
 pub fn get_dead_letter_charge(owner: Sender, letter: &StoredDeadLetter) -> Charge {
     let (sender, bytes) = match &letter.event {
-        Event::Message(message) => get_message_charge(message),
+        Event::Message(message) => (message.get_letter_payer(), get_message_charge(message).1),
         _ => (owner, ROW_BYTES),
     };
     let min_bytes = if sender.holder.is_session { MIN_SESSION_CHARGE_BYTES } else { 0 };

@@ -70,6 +70,24 @@ impl<K: Copy + Eq + Hash> FairTree<K> {
         was_present
     }
 
+    /// The leaves, in an order that depends only on the calls so far.
+    pub fn iter(&self) -> impl Iterator<Item = K> {
+        self.members.iter().flat_map(|member| {
+            let (leaf, descendants): (_, Option<Box<dyn Iterator<Item = K> + '_>>) = match member {
+                Member::Leaf(leaf) => (Some(leaf), None),
+                Member::Descendants(root) => (None, Some(Box::new(self.descendants[&root].iter()))),
+            };
+            leaf.into_iter().chain(descendants.into_iter().flatten())
+        })
+    }
+
+    /// Forgets all leaves and their debts.
+    pub fn clear(&mut self) {
+        self.members.clear();
+        self.descendants.clear();
+        self.leaf_count = 0;
+    }
+
     pub fn get_first(&self) -> Option<K> {
         match self.members.get_first()? {
             Member::Leaf(leaf) => Some(leaf),

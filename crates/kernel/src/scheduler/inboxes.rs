@@ -3,11 +3,15 @@
 //! A component has two such tasks. The one of the class `Retry` serves upgrade rejections, retries
 //! and migrations, and the one of the class `Foreground` all other lanes.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, hash_map::Entry},
+    slice,
+};
 
-use vatwork_types::{MonotonicTime, fair_queue::FairQueue};
+use rustc_hash::FxHashMap;
+use vatwork_types::{ComponentId, MonotonicTime};
 
-use super::{RunQueue, Scheduler, Task, TaskKind, WorkClass};
+use super::{FairTree, RunQueue, Scheduler, Task, TaskKind, WorkClass};
 use crate::{identity::HolderId, storage::rows::Lane, trees::Owners};
 
 /// The scheduling class of a non-empty lane.
@@ -23,7 +27,9 @@ pub enum LaneClass {
 #[derive(Default)]
 pub(super) struct Inbox {
     owners: Owners,
-    lanes: [FairQueue<Lane>; 4],
+    lanes: [FairTree<Lane>; 4],
+    /// The non-empty lanes that [share their turns](crate::quota::payers) with others.
+    shares: FxHashMap<Lane, ComponentId>,
     /// The lanes that are not in `lanes`, each with the index of its class.
     held_lanes: BTreeMap<Lane, usize>,
     event_count: u64,
@@ -102,6 +108,19 @@ impl Scheduler {
         });
     }
 
+    /// Until `lane` is empty, it and all other lanes with `share` get the turns of one. The inbox must be open.
+    pub fn assign_share(&mut self, component: HolderId, lane: Lane, share: ComponentId) {
+        let inbox = self.inboxes.get_mut(&component).expect("the inbox is open");
+        if let Entry::Vacant(entry) = inbox.shares.entry(lane) {
+            let share = slice::from_ref(entry.insert(share));
+            for lanes in inbox.lanes.iter_mut().filter(|lanes| !lanes.is_empty()) {
+                if lanes.remove(lane, &[]) {
+                    lanes.insert(lane, share);
+                }
+            }
+        }
+    }
+
     /// Records that `lane` changed from class `old` to `new` (`None` is empty) and by `delta` events.
     pub fn update_lane(
         &mut self,
@@ -120,16 +139,20 @@ impl Scheduler {
             return;
         }
         let is_held = inbox.held_lanes.remove(&lane).is_some();
+        let share = match new {
+            Some(_) => inbox.shares.get(&lane).copied(),
+            None => inbox.shares.remove(&lane),
+        };
         if let Some(old) = old {
-            inbox.lanes[old as usize].remove(lane);
+            inbox.lanes[old as usize].remove(lane, share.as_slice());
         }
         match new {
             Some(new) if is_held => _ = inbox.held_lanes.insert(lane, new as usize),
-            Some(new) => _ = inbox.lanes[new as usize].insert(lane),
+            Some(new) => _ = inbox.lanes[new as usize].insert(lane, share.as_slice()),
             None => {}
         }
         if inbox.event_count == 0 {
-            inbox.lanes.iter_mut().for_each(FairQueue::clear);
+            inbox.lanes.iter_mut().for_each(FairTree::clear);
             (inbox.is_admin_blocked, inbox.are_events_blocked) = (false, false);
             (inbox.is_executing, inbox.is_notification_next) = (false, false);
         }
@@ -182,10 +205,11 @@ impl Scheduler {
         class: WorkClass,
         fixed_lane: Option<Lane>,
     ) -> Lane {
-        let lane = fixed_lane.or_else(|| self.inboxes.get_mut(&component)?.select_lane(class));
-        let lane = lane.expect("ready component has a lane");
+        let inbox = self.inboxes.get_mut(&component).expect("ready component has an inbox");
+        let lane =
+            fixed_lane.or_else(|| inbox.select_lane(class)).expect("ready component has a lane");
         self.turn_count += 1;
-        self.step_lane = Some((component, lane));
+        self.step_lane = Some((component, lane, inbox.shares.get(&lane).copied()));
         lane
     }
 
@@ -208,9 +232,10 @@ impl Scheduler {
 
     /// Charges the lane that the step served, and makes `task` runnable if it has more lanes.
     pub(super) fn end_delivery_step(&mut self, task: Task, cost_ns: u64) {
-        let Some((component, lane)) = self.step_lane.take() else { return };
+        let Some((component, lane, share)) = self.step_lane.take() else { return };
         let Some(inbox) = self.inboxes.get_mut(&component) else { return };
-        inbox.lanes.iter_mut().for_each(|lanes| lanes.charge(lane, cost_ns));
+        let share = share.or_else(|| inbox.shares.get(&lane).copied());
+        inbox.lanes.iter_mut().for_each(|lanes| lanes.charge(lane, share.as_slice(), cost_ns));
         if task.kind == TaskKind::Deliveries && inbox.readiness[task.class as usize] {
             self.run_queue.wake_task(task, || inbox.owners.clone());
         }
@@ -219,7 +244,9 @@ impl Scheduler {
     /// Keeps one lane from being selected until [`Self::release_lane`], or until it is empty.
     pub fn hold_lane(&mut self, component: HolderId, lane: Lane) {
         self.update_inbox(component, |inbox| {
-            let class_index = inbox.lanes.iter_mut().position(|lanes| lanes.remove(lane));
+            let share = inbox.shares.get(&lane).copied();
+            let class_index =
+                inbox.lanes.iter_mut().position(|lanes| lanes.remove(lane, share.as_slice()));
             inbox.held_lanes.extend(class_index.map(|index| (lane, index)));
         });
     }
@@ -228,7 +255,7 @@ impl Scheduler {
     pub fn release_lane(&mut self, component: HolderId, lane: Lane) {
         self.update_inbox(component, |inbox| {
             if let Some(class_index) = inbox.held_lanes.remove(&lane) {
-                inbox.lanes[class_index].insert(lane);
+                inbox.lanes[class_index].insert(lane, inbox.shares.get(&lane).copied().as_slice());
             }
         });
     }
@@ -236,7 +263,7 @@ impl Scheduler {
     /// The component's non-empty lanes.
     pub fn iter_lanes(&self, component: HolderId) -> impl Iterator<Item = Lane> {
         self.inboxes.get(&component).into_iter().flat_map(|inbox| {
-            inbox.lanes.iter().flat_map(FairQueue::iter).chain(inbox.held_lanes.keys().copied())
+            inbox.lanes.iter().flat_map(FairTree::iter).chain(inbox.held_lanes.keys().copied())
         })
     }
 

@@ -50,9 +50,9 @@ pub struct Scheduler {
     event_count: u64,
     /// When the blocked lanes of components check their conditions again.
     wake_times: BTreeSet<(MonotonicTime, HolderId)>,
-    /// The totals when the current step began, and the lane that it serves.
+    /// The totals when the current step began, and the lane that it serves, with its share.
     step_start: ResourceUsage,
-    step_lane: Option<(HolderId, Lane)>,
+    step_lane: Option<(HolderId, Lane, Option<vatwork_types::ComponentId>)>,
     turn_count: usize,
 }
 

@@ -26,6 +26,7 @@ use crate::{
     delivery::routing::create_plain_value,
     flow_control::admission::{Refusal, Verdict},
     identity::{HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain},
+    quota::payers::Payer,
     storage::{
         rows::{CommandResult, CommandState, Session, Subscriber},
         schema::{CachedTraceKey, PromiseKey, ResultKey},
@@ -118,13 +119,16 @@ impl Kernel {
         // The receipt lets the target's shard refuse a one-way message.
         let options =
             RequestOptions { needs_receipt: options.needs_receipt || key.is_some(), ..options };
-        let action = match is_stale {
+        let mut action = match is_stale {
             true => Action::Refuse(CommandState::StaleTarget),
             false => self
                 .validate_command(session, options, trace, command)
                 .and_then(|action| action.check_authority(principal).map(|()| action))
                 .unwrap_or_else(|message| Action::Refuse(CommandState::Invalid(message))),
         };
+        if let Action::Call { message, .. } | Action::Send(message) = &mut action {
+            message.payer = Payer::Client(principal.client);
+        }
         let action = self.apply_quotas(session, &id, chained, action)?;
         let action = self.apply_admission(context, session, &id, action)?;
         if let (Some(message), Action::Refuse(_)) = (chained, &action) {

@@ -1,8 +1,8 @@
 //! Orders the sequential messages of different sessions. See `journal/design/sequential-requests.md`.
 //!
 //! A call is answered after its delivery, so only a one-way message can be answered and then
-//! overtaken. Such messages share one lane of the target's inbox, and are answered once they are in
-//! it. Sequential calls join that lane while it has messages, and otherwise keep their sender's.
+//! overtaken. Such messages of one client share one lane of the target's inbox, and are answered once they
+//! are in it. Its sequential calls join that lane while it has messages, and otherwise keep their sender's.
 
 use vatwork_abi::Value;
 use vatwork_types::ShardId;
@@ -11,6 +11,7 @@ use crate::{
     Kernel,
     channels::frame::Item,
     identity::{HolderId, Message, PromiseId, ResolverRole, Sender},
+    quota::payers::Payer,
     storage::{
         rows::{Event, Lane},
         schema::{EventKey, LaneKey, PromiseKey},
@@ -18,26 +19,32 @@ use crate::{
 };
 
 /// The control group has no sessions, so no real sender has this lane.
-pub const SEQUENTIAL_LANE: Lane = Lane::Messages(Sender {
-    shard: ShardId::CONTROL,
-    holder: HolderId { is_session: true, ..HolderId::KERNEL },
-});
+const fn get_sequential_lane(holder: HolderId) -> Lane {
+    Lane::Messages(Sender { shard: ShardId::CONTROL, holder })
+}
+
+/// Format version 3 had one such lane for all clients. Its messages precede their clients' later ones too.
+const COMMON_LANE: Lane = get_sequential_lane(HolderId { is_session: true, ..HolderId::KERNEL });
 
 impl Kernel {
     /// The lane of `component` for `message`, which has not been through [`Self::end_transit`].
     pub(crate) fn select_message_lane(&mut self, component: HolderId, message: &Message) -> Lane {
         let own_lane = Lane::Messages(message.sender);
-        let is_shared = match message.reply.map(|reply| reply.role) {
-            Some(ResolverRole::SequentialCall) => {
-                self.store.get(LaneKey(component, SEQUENTIAL_LANE)).is_some()
-            }
+        let is_one_way = match message.reply.map(|reply| reply.role) {
+            Some(ResolverRole::SequentialCall) => false,
             Some(ResolverRole::SequentialSend | ResolverRole::Receipt) => true,
-            _ => false,
+            _ => return own_lane,
         };
-        match is_shared && !self.ends_with_one_way_message(component, own_lane) {
-            true => SEQUENTIAL_LANE,
-            false => own_lane,
-        }
+        let client_lane = match message.payer {
+            Payer::Client(client) => get_sequential_lane(HolderId::from_client(client)),
+            _ => COMMON_LANE,
+        };
+        let used_lane = [client_lane, COMMON_LANE]
+            .into_iter()
+            .find(|lane| self.store.get(LaneKey(component, *lane)).is_some());
+        (used_lane.or(is_one_way.then_some(client_lane)))
+            .filter(|_| !self.ends_with_one_way_message(component, own_lane))
+            .unwrap_or(own_lane)
     }
 
     /// The sender's own order comes first if it has queued a one-way message that is not sequential.

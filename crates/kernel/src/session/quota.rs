@@ -8,7 +8,7 @@
 //! write, and the client's account follows the usage in steps of [`ACCOUNT_STEP_BYTES`].
 
 use vatwork_abi::Rejection;
-use vatwork_types::{ClientId, session::CommandId};
+use vatwork_types::{ClientId, TokenId, session::CommandId};
 
 use crate::{
     Kernel,
@@ -207,7 +207,15 @@ impl Kernel {
     pub(crate) fn charge_session_messages(&mut self, session: HolderId, delta_bytes: i64) {
         let queued_bytes = &mut self.store.get_usage_mut(session).queued_bytes;
         *queued_bytes = queued_bytes.saturating_add_signed(delta_bytes);
-        if *queued_bytes > 0 || self.store.get(SessionKey(session)).is_some() {
+        let has_charges = *queued_bytes > 0;
+        if let Some(client) = session.as_client()
+            && has_charges
+            && self.store.get(SessionDetailsKey(session)).is_none()
+        {
+            let details = SessionDetails::new(session, client, TokenId::NODE);
+            return self.add_to_account(session, SessionDetails { has_ended: true, ..details });
+        }
+        if has_charges || self.store.get(SessionKey(session)).is_some() {
             self.update_account(session);
             return;
         }

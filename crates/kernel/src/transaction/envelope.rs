@@ -48,8 +48,9 @@ impl Scope<'_> {
     /// Encodes the delivery of the message at the head of `lane`, or returns why there is none. The
     /// fields of [`Event::Message`] are written straight from the rows, which saves a copy of each.
     pub fn import_message(&mut self, lane: Lane) -> Result<Vec<u8>, Reason<Identity>> {
-        let &Message { sender, target, reply, trace, retry, .. } =
-            self.store.peek_message(self.holder, lane);
+        let message = self.store.peek_message(self.holder, lane);
+        let Message { sender, target, reply, trace, retry, .. } = *message;
+        self.transaction.origin = reply.is_none().then(|| message.get_origin());
         let Identity::Object(target) = target else {
             unreachable!("a sender's lane holds messages to objects");
         };

@@ -17,6 +17,7 @@ use crate::{
     location::get_location,
     names::DURABLE,
     promises::{MAX_FORWARD_COUNT, watchers::Trigger},
+    quota::payers::Payer,
     storage::{
         rows::HeldResolver,
         schema::{PromiseKey, WatcherKey},
@@ -34,6 +35,7 @@ impl Scope<'_> {
         check_method_name(&method)?;
         let target = self.export_name_of_kind(target, &[NameKind::Object, NameKind::Promise])?;
         let (sender, callee) = (self.transaction.component, target.get_component());
+        let mut origin = None;
         let (reply, result) = match reply_mode {
             ReplyMode::OneWay => (None, SyscallResult::Done),
             ReplyMode::Promise => {
@@ -42,7 +44,7 @@ impl Scope<'_> {
             }
             ReplyMode::Forward { resolver } => match self.export_resolver(resolver)? {
                 Some(resolver) if self.transaction.one_way_result == Some(resolver.promise) => {
-                    self.transaction.one_way_result = None;
+                    (self.transaction.one_way_result, origin) = (None, self.transaction.origin);
                     (None, SyscallResult::Done)
                 }
                 Some(resolver) if callee == Some(sender) => (Some(resolver), SyscallResult::Done),
@@ -58,7 +60,9 @@ impl Scope<'_> {
             arguments,
             self.transaction.trace,
         );
-        let message = Message { reply, retry: self.transaction.retry, ..message };
+        let root = self.store.get_ancestors(self.holder).first().copied();
+        let payer = Payer::from_component(root, origin, &message);
+        let message = Message { payer, reply, retry: self.transaction.retry, ..message };
         self.stage_effect(Effect::Send(Box::new(message)));
         Ok(result)
     }

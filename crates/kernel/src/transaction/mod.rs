@@ -41,6 +41,7 @@ use crate::{
     identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain},
     names::NameAllocator,
     promises::watchers::Trigger,
+    quota::payers::Origin,
     references::bodies::{BodyId, is_service, visit_outcome_values},
     storage::{
         Store, encode_into,
@@ -191,6 +192,8 @@ pub struct Transaction {
     reply: Reply,
     /// The promise of the resolver that a delivery without a caller has taken, and not used for a tail call.
     pub one_way_result: Option<PromiseId>,
+    /// That of the delivered message, if it is one-way.
+    origin: Option<Origin>,
     /// The delivered message is from the component itself.
     is_own_message: bool,
     /// The first `start` has yet to write the root object.
@@ -221,6 +224,7 @@ impl Transaction {
             retry: RetryChain::default(),
             reply: Reply::NotExpected,
             one_way_result: None,
+            origin: None,
             is_own_message: false,
             is_root_unwritten: false,
             changes,

@@ -192,6 +192,28 @@ fn bystanders_in_every_shard_are_answered_at_once_while_a_tree_grows() {
     assert!(client.get_statistics(2).queued_event_count > 2000);
 }
 
+#[test]
+fn descendants_in_every_shard_share_the_turns_of_one_sender_in_an_inbox() {
+    const MESSAGE_COUNT: u64 = 50;
+    let (mut client, growth) = start_cluster(SHARD_COUNT, u64::MAX);
+    let service = client.spawn_service(1);
+    client.call_method::<()>(service.admin, SUSPEND, ());
+    let activity = Activity::Send(service.root);
+    spawn_root(&mut client, Growth { child_count: 20, height: 2, activity, ..growth });
+    client.run_until_idle();
+    let request_ids = Vec::from_iter(
+        (0..MESSAGE_COUNT).map(|_| client.submit_command(create_call(service.root, "add", 0))),
+    );
+    client.run_for(Duration::from_millis(100));
+    client.call_method::<()>(service.admin, RESUME, ());
+    let Response::Settled(Ok(total)) = client.wait_for_response(*request_ids.last().unwrap())
+    else {
+        panic!("the call failed");
+    };
+    let turn_count: u64 = from_value(&total);
+    assert!(turn_count < 3 * MESSAGE_COUNT, "the tree of 421 had turn_count={turn_count}");
+}
+
 /// Returns for how many milliseconds in a row, at most, the head of the deliveries is the same.
 fn measure_longest_stall_ms(client: &mut Client, duration_ms: usize) -> usize {
     let heads = Vec::from_iter((0..duration_ms).map(|_| {

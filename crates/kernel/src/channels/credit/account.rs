@@ -9,13 +9,11 @@ use vatwork_types::{ComponentId, MonotonicTime};
 
 use super::{QueueSize, Sink, WaitChain};
 use crate::{
-    flow_control::downstream::MethodId,
     storage::rows::Lane,
     tuning::{
         CYCLE_CREDIT_COUNTS, CYCLE_CREDIT_PERIOD, MAX_CREDIT_REVIEW_INTERVAL,
         MAX_CYCLE_CREDIT_LENGTH, MAX_HANDLER_CYCLE_CREDIT_LENGTH, MAX_OVERDRAFT_DELAY,
-        MAX_PROBE_INTERVAL, MIN_CREDIT_REVIEW_INTERVAL, OVERDRAFT_PERIOD, QUEUE_REPORT_LIFETIME,
-        SHARED_LANE_CREDIT_COUNT,
+        MIN_CREDIT_REVIEW_INTERVAL, OVERDRAFT_PERIOD, QUEUE_REPORT_LIFETIME,
     },
 };
 
@@ -25,8 +23,6 @@ pub struct Consumption {
     pub lane: Lane,
     pub lane_length: u64,
     pub byte_count: u64,
-    /// The delivered method, if `lane` is the one that all clients' sequential messages share.
-    pub shared_method: Option<MethodId>,
 }
 
 impl Consumption {
@@ -53,23 +49,6 @@ struct Balance {
     cycle_time: Option<MonotonicTime>,
     /// The most events that each credit of a cycle covers.
     cycle_credit_length: u64,
-    /// The methods that were not held only because their lane is shared, since the sink had credit.
-    overdrawing_methods: BTreeMap<MethodId, Probe>,
-}
-
-/// When to admit the next message of a refused method, to see whether it still feeds the sink.
-struct Probe {
-    time: MonotonicTime,
-    interval: Duration,
-}
-
-impl Probe {
-    /// The interval grows with the backlog, which each probe can add to.
-    fn new(size: QueueSize, credit_bytes: u64, now: MonotonicTime) -> Self {
-        let credit_count = size.byte_count / credit_bytes.max(1);
-        let interval = Duration::from_secs(credit_count.clamp(1, MAX_PROBE_INTERVAL.as_secs()));
-        Self { time: now + interval, interval }
-    }
 }
 
 impl Balance {
@@ -162,7 +141,6 @@ impl Account {
             use_time: now,
             held_lanes: VecDeque::new(),
             cycle_time: None,
-            overdrawing_methods: BTreeMap::new(),
             cycle_credit_length: match sink {
                 Sink::Notifications => MAX_HANDLER_CYCLE_CREDIT_LENGTH,
                 _ => MAX_CYCLE_CREDIT_LENGTH,
@@ -190,13 +168,6 @@ impl Account {
         mut measure_queue: impl FnMut(Sink, u64) -> QueueSize,
     ) -> bool {
         let is_released = self.released_lanes.remove(&consumption.lane);
-        if let Some(method) = consumption.shared_method {
-            for (_, balance) in
-                self.balances.iter_mut().filter(|(sink, _)| !demands.contains_key(sink))
-            {
-                balance.overdrawing_methods.remove(&method);
-            }
-        }
         let mut payments = Vec::new();
         for (&sink, &byte_count) in demands {
             let Some(balance) = self.balances.get_mut(&sink) else { continue };
@@ -210,14 +181,6 @@ impl Account {
             let can_overdraw = balance.held_lanes.is_empty()
                 && balance.paid_time <= now + MAX_CREDIT_REVIEW_INTERVAL;
             if !is_released && !can_overdraw {
-                if let Some(method) = consumption.shared_method
-                    && size.byte_count <= self.credit_bytes.saturating_mul(SHARED_LANE_CREDIT_COUNT)
-                {
-                    balance
-                        .overdrawing_methods
-                        .insert(method, Probe::new(size, self.credit_bytes, now));
-                    continue;
-                }
                 balance.held_lanes.push_back((consumption, byte_count));
                 self.held_lanes.insert(consumption.lane);
                 return false;
@@ -230,26 +193,6 @@ impl Account {
             self.balances.get_mut(&sink).expect("it was just read").paid_time = paid_time;
         }
         true
-    }
-
-    /// Whether a message for `method` must stay out of the shared lane. A refusal keeps the balance
-    /// open, as a held lane would.
-    pub fn refuse_shared_message(&mut self, method: MethodId, now: MonotonicTime) -> bool {
-        let mut is_refused = false;
-        for balance in self.balances.values_mut() {
-            if let Some(probe) = balance.overdrawing_methods.get(&method) {
-                balance.use_time = now;
-                is_refused |= now < probe.time;
-            }
-        }
-        if !is_refused {
-            let balances = self.balances.values_mut();
-            for probe in balances.filter_map(|balance| balance.overdrawing_methods.get_mut(&method))
-            {
-                probe.time = now + probe.interval;
-            }
-        }
-        is_refused
     }
 
     /// Returns whether `lane` has to wait because `preceding_lane` is held.
@@ -310,7 +253,6 @@ impl Account {
             let mut size = balance.subtract_cycle_credit(size, credit_bytes, now);
             if size.get_weighted_bytes() <= credit_bytes {
                 (self.credit_time, balance.paid_time) = (now, now);
-                balance.overdrawing_methods.clear();
             }
             let (mut paid_time, was_held) =
                 (balance.paid_time.max(now), !balance.held_lanes.is_empty());
@@ -414,7 +356,7 @@ mod tests {
         backlog_bytes: u64,
         now: MonotonicTime,
     ) -> bool {
-        let consumption = Consumption { lane, lane_length, byte_count: 1000, shared_method: None };
+        let consumption = Consumption { lane, lane_length, byte_count: 1000 };
         account.admit_delivery(
             consumption,
             &[(SINK, 1000)].into(),

@@ -17,30 +17,21 @@ use account::{Account, Consumption};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::services::UPGRADE;
-use vatwork_types::{
-    ComponentId, ShardId,
-    overload::{Cause, Overload},
-};
+use vatwork_types::{ComponentId, ShardId};
 use wait_chain::WaitChain;
 
 use super::flows::{Destination, ITEM_BYTES, get_message_bytes, get_result_bytes};
 use crate::{
     Kernel,
-    flow_control::{
-        admission::Refusal,
-        downstream::{Level, MethodId},
-    },
     identity::{HolderId, Identity, Message, PromiseId, Sender},
     location::{find_holder, get_location},
     scheduler::{Scheduler, Task, TaskKind, TaskState, WorkClass},
-    session::order::SEQUENTIAL_LANE,
     storage::{
         Store,
         rows::{Event, Lane},
         schema::{ChargeKey, FlowKey, PromiseKey},
     },
     transaction::Transaction,
-    tuning::MAX_REFUSAL_DURATION,
     tuning::{INBOX_CREDIT_COUNT, MIN_SHARING_LANE_LENGTH},
 };
 
@@ -406,15 +397,12 @@ impl Kernel {
         let (component, now) = (transaction.get_holder(), self.now.monotonic);
         let Some((account, mut meter)) = self.find_account(component) else { return true };
         let demands = count_demands(meter.store, transaction, account);
-        let (byte_count, shared_method) = match meter.store.peek_event(component, lane) {
-            Event::Message(message) => (
-                get_message_bytes(message),
-                (lane == SEQUENTIAL_LANE).then(|| MethodId::from_name(&message.method)),
-            ),
-            _ => (0, None),
+        let byte_count = match meter.store.peek_event(component, lane) {
+            Event::Message(message) => get_message_bytes(message),
+            _ => 0,
         };
         let lane_length = meter.store.get_lane_length(component, lane);
-        let consumption = Consumption { lane, lane_length, byte_count, shared_method };
+        let consumption = Consumption { lane, lane_length, byte_count };
         let is_admitted = account.admit_delivery(consumption, &demands, now, |sink, bytes| {
             meter.measure_queue(sink, bytes)
         });
@@ -424,26 +412,6 @@ impl Kernel {
             self.scheduler.hold_lane(component, lane);
         }
         is_admitted
-    }
-
-    /// Holding the shared lane would stop every client, so the messages that overdraw its
-    /// component's credit are refused before they join it.
-    pub(crate) fn find_shared_lane_level(
-        &mut self,
-        component: HolderId,
-        lane: Lane,
-        message: &Message,
-    ) -> Option<Level> {
-        if lane != SEQUENTIAL_LANE {
-            return None;
-        }
-        let account = self.channels.credits.accounts.get_mut(&component)?;
-        let method = MethodId::from_name(&message.method);
-        let overload = Overload::from_cause(Cause::DownstreamQueue);
-        let refusal = Refusal { overload, duration: MAX_REFUSAL_DURATION };
-        account
-            .refuse_shared_message(method, self.now.monotonic)
-            .then(|| Level::from_refusal(refusal))
     }
 
     /// Holds `lane` and returns true if its turn would go to a held `preceding_lane`.

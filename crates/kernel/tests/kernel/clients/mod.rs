@@ -4,6 +4,7 @@ mod fencing;
 mod keys;
 mod names;
 mod order;
+mod payers;
 mod quotas;
 mod used_keys;
 

@@ -23,13 +23,17 @@ fn open_sequential_session(
 
 /// Each call returns the number of sends that were delivered before it.
 #[test]
-fn sequential_call_follows_every_answered_send_of_any_session() {
+fn sequential_call_follows_every_answered_send_of_any_session_and_token_of_its_client() {
     for seed in 0..30 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut client = Client::new(3);
         let (service, component) = spawn_component(&mut client, 1);
         let mut sessions = Vec::from_iter((2..8).map(|token| {
-            open_sequential_session(&mut client, random.random_range(1..=3), token, component)
+            let (shard, principal) =
+                (random.random_range(1..=3), create_principal(token, "rotated"));
+            let mut process = Process::open(&mut client, shard, principal, &token.to_string(), 0);
+            process.options.is_sequential = true;
+            (process, process.import_root(&mut client, component))
         }));
         client.call_method::<()>(service.admin, SUSPEND, ());
         let (mut send_count, mut calls) = (0, Vec::new());
