@@ -95,6 +95,7 @@ open bugs.
 - [Recounting in bounded memory](design/recount.md)
 - [Recovering from a rolled-back or empty disk](design/recovery-rule.md)
 - [Reference trees and the flush of senders](design/reference-trees.md)
+- [Stored pages of rejections, receipts, and yielding to an overloaded foreground](design/rejection-receipts.md)
 - [A command states its end state](design/repeated-commands.md)
 - [Memory over repeated runs](design/repeated-runs.md)
 - [Growing from one node, and removed nodes](design/replica-count.md)

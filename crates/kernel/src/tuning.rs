@@ -32,11 +32,12 @@ pub const MIN_BULK_DELAY: std::time::Duration = std::time::Duration::from_millis
 /// The order is that of [`WorkClass`](crate::scheduler::WorkClass).
 pub const CLASS_COST_FACTORS: [u64; 4] = [1, 4, 12, 12];
 
-/// The most rejections of an upgrade whose retries the upgraded component has yet to serve. At
+/// The most rejections of an upgrade that are not delivered, or whose retries are not served. At
 /// 100,000 retries/s it covers a round trip of 80 ms to the waiters.
 pub const RETRY_WINDOW_LENGTH: u64 = 8192;
-/// How long the window waits for a retry that may never arrive.
-pub const RETRY_RECOUNT_INTERVAL: Duration = Duration::from_millis(50);
+/// How long the window waits for a shard that delivers none, or for a component that serves none.
+/// Background frames can wait for 60 ms in each direction.
+pub const RETRY_STALL_TIMEOUT: Duration = Duration::from_millis(150);
 /// The most rejections in one channel item.
 pub const REJECTION_PAGE_LENGTH: u64 = 64;
 

@@ -13,6 +13,11 @@ use vatwork_types::{
 
 /// A slice has a fixed cost of a few microseconds.
 const MIN_SLICE_BUDGET: Duration = Duration::from_micros(100);
+/// While foreground work is left over from each turn, background work gets this much of one.
+const YIELDING_BUDGET: Duration = Duration::from_micros(100);
+/// After that much continuous foreground work it gets its usual share again, because a lasting
+/// overload also produces garbage.
+const MAX_YIELD_DURATION: Duration = Duration::from_secs(10);
 
 /// What the scheduler needs of a [`Leader`](super::leader::Leader).
 pub trait SliceRunner {
@@ -30,6 +35,8 @@ pub struct ShardScheduler {
     background_debt: Duration,
     /// Whether the previous turn used its whole foreground budget.
     was_turn_full: bool,
+    /// The foreground cost of the latest full turns in a row.
+    saturation_duration: Duration,
 }
 
 impl ShardScheduler {
@@ -50,13 +57,16 @@ impl ShardScheduler {
         let cost =
             share_budget(&mut self.foreground, leaders, read_clock, turn.foreground, create_budget);
         self.was_turn_full = cost >= turn.foreground;
+        self.saturation_duration += cost;
         if !self.was_turn_full {
-            self.background_debt = Duration::ZERO;
+            (self.background_debt, self.saturation_duration) = Default::default();
         }
-        let budget = turn.background.saturating_sub(self.background_debt);
+        let is_yielding = self.was_turn_full && self.saturation_duration < MAX_YIELD_DURATION;
+        let share = if is_yielding { YIELDING_BUDGET } else { turn.background };
+        let budget = share.saturating_sub(self.background_debt);
         let create_budget = |background| SliceBudget { background, ..none };
         let cost = share_budget(&mut self.background, leaders, read_clock, budget, create_budget);
-        self.background_debt = (self.background_debt + cost).saturating_sub(turn.background);
+        self.background_debt = (self.background_debt + cost).saturating_sub(share);
     }
 }
 
@@ -151,7 +161,8 @@ mod tests {
     #[test]
     fn busy_shards_get_equal_time_and_background_work_its_share_whatever_the_steps_cost() {
         let mut shards = create_shards(&[[5, 0], [250, 0], [0, 10], [0, 4000]]);
-        let mut scheduler = ShardScheduler::default();
+        let mut scheduler =
+            ShardScheduler { saturation_duration: MAX_YIELD_DURATION, ..Default::default() };
         (0..2000).for_each(|_| scheduler.run_slices(&mut shards, &read_clock));
         let SliceBudget { foreground, background } = SliceBudget::TURN;
         for (shard, budget) in shards.values().zip([foreground, foreground, background, background])
@@ -159,6 +170,21 @@ mod tests {
             let turn_count = shard.total_costs.iter().sum::<Duration>().div_duration_f64(budget);
             assert!((980.0..1020.0).contains(&turn_count), "turn_count={turn_count}");
         }
+    }
+
+    #[test]
+    fn background_work_yields_while_foreground_work_is_left_over_but_not_for_ever() {
+        let (mut shards, mut scheduler) =
+            (create_shards(&[[5, 0], [0, 250]]), ShardScheduler::default());
+        let mut measure_background_percent = |duration: Duration| {
+            shards.values_mut().for_each(|shard| shard.total_costs = Default::default());
+            while shards[&ShardId(0)].total_costs[0] < duration {
+                scheduler.run_slices(&mut shards, &read_clock);
+            }
+            100.0 * shards[&ShardId(1)].total_costs[1].div_duration_f64(duration)
+        };
+        assert_eq!(measure_background_percent(MAX_YIELD_DURATION).round(), 7.0);
+        assert_eq!(measure_background_percent(MAX_YIELD_DURATION).round(), 33.0);
     }
 
     #[test]

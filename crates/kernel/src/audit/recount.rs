@@ -86,6 +86,9 @@ impl<'a> ShardAuditor<'a> {
         self.visit_table(|auditor, _: DeadLetterKey, letter| auditor.count_event(letter.event));
         self.visit_table(Self::count_segment);
         self.visit_table(Self::count_queued_item);
+        self.visit_table(|auditor, _: RejectionPageKey, page| {
+            page.promises.into_iter().for_each(|promise| auditor.graph.add_resolver(promise));
+        });
         self.visit_table(Self::check_usage);
     }
 

@@ -1,4 +1,4 @@
-//! Holds inbound segments of a sweep's rejections and their retries in memory until they can run.
+//! Holds inbound segments of single rejections and an upgrade's retries in memory until they can run.
 //!
 //! An event that is delivered in the batch that receives it is never written to the inbox. A
 //! deferred segment is not acknowledged, so deferral is equivalent to network delay: the sender's
@@ -22,7 +22,7 @@ use crate::{
 
 /// A deferrable segment ends at this length, so that one step can deliver all of its retries.
 pub const MAX_DEFERRABLE_SEGMENT_LENGTH: u64 = 16;
-/// Bounds the memory for any number of peers. A recount lets the retries of two windows arrive.
+/// Bounds the memory for any number of peers and of upgraded components.
 const MAX_DEFERRED_ITEM_COUNT: u64 = 4 * RETRY_WINDOW_LENGTH;
 
 struct DeferredSegment {
@@ -114,31 +114,36 @@ fn find_target(item: &Item) -> Option<HolderId> {
     item.get_message()?.target.get_component().map(HolderId::from_hosted)
 }
 
-/// How many rejections of the kinds that a sweep sends `item` holds.
-pub fn count_rejections(item: &Item) -> u64 {
-    match item {
-        Item::Rejections(page) => page.promises.len() as u64,
-        Item::Settle(_, Err(Rejection { reason, .. })) => {
-            matches!(reason, Reason::Upgraded { .. } | Reason::Terminated { .. }).into()
-        }
-        _ => 0,
-    }
+/// Whether `item` is a termination's rejection, or an upgrade's that is passed on.
+pub fn is_sweep_rejection(item: &Item) -> bool {
+    matches!(
+        item,
+        Item::Settle(
+            _,
+            Err(Rejection { reason: Reason::Upgraded { .. } | Reason::Terminated { .. }, .. })
+        )
+    )
 }
 
-/// How many such rejections, or retries after an upgrade, `item` holds.
-pub fn count_deferrable_events(item: &Item) -> u64 {
-    let is_retry = item.get_message().is_some_and(|message| message.retry.incarnation > 0);
-    count_rejections(item) + u64::from(is_retry)
-}
-
+/// Whether `item` is such a rejection, or a retry after an upgrade.
 pub fn is_deferrable(item: &Item) -> bool {
-    count_deferrable_events(item) > 0
+    is_sweep_rejection(item)
+        || item.get_message().is_some_and(|message| message.retry.incarnation > 0)
+}
+
+/// Whether no caller waits for `item`. Pages of rejections are cheap to apply, so they begin no deferral.
+pub fn can_wait(item: &Item) -> bool {
+    is_deferrable(item) || item.is_lazy() || matches!(item, Item::Rejections(_))
 }
 
 impl Kernel {
     /// `items` are those of the segment that follows every applied and deferred one of `peer`.
     pub(crate) fn defer_or_apply_segment(&mut self, peer: ShardId, items: Vec<Item>) {
-        let can_wait = |item: &Item| is_deferrable(item) || item.is_lazy();
+        for item in &items {
+            if let Item::RejectionReceipt(component, count) = *item {
+                self.record_receipt(component, peer, count);
+            }
+        }
         if self.deferred.item_count < MAX_DEFERRED_ITEM_COUNT
             && items.iter().all(can_wait)
             && (items.iter().any(is_deferrable) || self.deferred.get_segment_count(peer) > 0)

@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::{Outcome, Reason, Rejection};
 use vatwork_types::ShardId;
 
-use super::{deferral::count_rejections, frame::Item, link::WindowKind, window::Share};
+use super::{deferral::is_sweep_rejection, frame::Item, link::WindowKind, window::Share};
 use crate::{
     Kernel,
     identity::{HolderId, Identity, Message, Resolver, Sender},
+    lifecycle::rejections::RejectionPage,
     promises::get_outcome_bytes,
     quota::{SPAWN_BYTES, get_message_charge, get_value_bytes},
     scheduler::{Task, TaskKind, TaskState, WorkClass},
@@ -26,7 +27,7 @@ use crate::{
 
 /// What an item counts as beyond its value, for the work that it causes whatever its size.
 pub const ITEM_BYTES: u64 = 128;
-/// What a sweep's rejection counts as. An urgent item makes its receiver apply all deferred ones at
+/// What a deferrable rejection counts as. An urgent item makes its receiver apply all deferred ones at
 /// once, so a channel should hold only a few hundred.
 const REJECTION_BYTES: u64 = 4 * ITEM_BYTES;
 /// What each further slot of an item counts as, because its receiver reads and writes rows for it.
@@ -115,7 +116,8 @@ fn get_item_bytes(item: &Item) -> u64 {
     let slot_bytes = SLOT_BYTES * item.iter_slots().skip(MAX_CHEAP_SLOT_COUNT).count() as u64;
     slot_bytes
         + match item {
-            _ if count_rejections(item) > 0 => REJECTION_BYTES * count_rejections(item),
+            _ if is_sweep_rejection(item) => REJECTION_BYTES,
+            Item::Rejections(page) => ITEM_BYTES + size_of_val(&page.promises[..]) as u64,
             Item::Settle(_, outcome) => get_result_bytes(outcome),
             Item::Chunk(_) => ITEM_BYTES + item.get_chunk_bytes() as u64,
             _ => item.get_message().map_or(ITEM_BYTES, get_message_bytes),
@@ -147,7 +149,11 @@ impl Kernel {
                 peer,
                 destination: Destination::Subscribers,
             },
-            Item::Rejections(_) => Flow { sender, peer, destination: Destination::Rejections },
+            Item::Rejections(_) => Flow {
+                sender: self.get_local_decider(),
+                peer,
+                destination: Destination::Rejections,
+            },
             Item::Decrement(_) => Flow { sender, peer, destination: Destination::Decrements },
             // These are small, and their number is proportional to work that is scheduled.
             _ => return self.append_item(peer, &item, None),
@@ -157,6 +163,15 @@ impl Kernel {
 
     /// Like [`Self::send_item`], for an outcome whose promise has its record in another shard.
     pub(crate) fn send_result(&mut self, resolver: Resolver, outcome: Outcome<Identity>) {
+        if let Err(Rejection { reason, causes }) = &outcome
+            && let Reason::Upgraded { component: Identity::Component(component), incarnation } =
+                *reason
+            && causes.is_empty()
+            && self.find_local_holder(component).is_some()
+        {
+            let promises = vec![resolver.promise];
+            return self.send_rejections(RejectionPage { component, incarnation, promises });
+        }
         let flow = Flow::from_result(self.get_local_decider(), resolver, &outcome);
         self.send_flow_item(flow, Item::Settle(resolver.promise, outcome));
     }

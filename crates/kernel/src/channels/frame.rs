@@ -88,6 +88,8 @@ pub enum Item {
     SenderQuery(ComponentId, SenderFlushId),
     /// Follows the sender's messages to a component of the receiver, and names its children in that tree.
     SenderAnswer(HolderId, SenderFlushId, Vec<ShardId>),
+    /// The sender has applied this many of the `Rejections` of a component of the receiver.
+    RejectionReceipt(HolderId, u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -125,6 +127,7 @@ impl Item {
                 | Self::Probe(..)
                 | Self::CycleSearch(_)
                 | Self::ReleaseBody(_)
+                | Self::RejectionReceipt(..)
                 | Self::Decider(_)
                 | Self::HopCount(_)
                 | Self::Origin(..)

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use vatwork_types::MonotonicTime;
 
 use super::{
-    deferral::{MAX_DEFERRABLE_SEGMENT_LENGTH, count_deferrable_events, is_deferrable},
+    deferral::{MAX_DEFERRABLE_SEGMENT_LENGTH, can_wait, is_deferrable},
     frame::{Item, Signals},
     window::{Share, Window},
 };
@@ -164,9 +164,8 @@ impl Link {
         summary.targets.extend(item.iter_held_bodies().map(Identity::Body));
         *chunk_bytes += item.get_chunk_bytes();
         summary.senders.extend(sender.filter(|sender| summary.senders.last() != Some(sender)));
-        *deferrable_item_count += count_deferrable_events(item);
-        self.has_foreground_work |=
-            !(item.is_lazy() || is_deferrable(item) || matches!(item, Item::Charge(..)));
+        *deferrable_item_count += u64::from(is_deferrable(item));
+        self.has_foreground_work |= !(can_wait(item) || matches!(item, Item::Charge(..)));
         payload.len() - previous_length
     }
 

@@ -149,12 +149,14 @@ impl Kernel {
             | Item::HopCount(_)
             | Item::Confirmation(..)
             | Item::TrailerMarker(_) => {}
+            // It has taken effect on arrival.
+            Item::RejectionReceipt(..) => {}
             Item::Settle(promise, outcome) => {
                 let decider = Sender { shard: peer, holder: *decider };
                 self.run_for_decider(decider, |kernel| kernel.settle_promise(promise, outcome));
             }
             Item::Origin(promise, origin) => self.set_origin(promise, origin),
-            Item::Rejections(page) => self.apply_rejection_page(*page),
+            Item::Rejections(page) => self.queue_rejections(*page),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
             Item::ReceiptQuery { target, receipt } => self.answer_receipt_query(target, receipt),
             Item::Decrement(identity) => {

@@ -106,6 +106,7 @@ impl Kernel {
             | Item::ReleaseBody(_)
             | Item::Decider(_)
             | Item::ProbesLost
+            | Item::RejectionReceipt(..)
             | Item::TrailerMarker(_)
             | Item::HopCount(_)
             | Item::Origin(..)

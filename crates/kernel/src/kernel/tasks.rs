@@ -56,6 +56,7 @@ impl Kernel {
             TaskKind::HeldTimers => self.run_held_timer_step(task.owner),
             TaskKind::Modules => self.run_module_step(),
             TaskKind::ReferenceTrees => self.run_reference_tree_step(),
+            TaskKind::Rejections => self.run_rejection_step(),
             TaskKind::Requests => self.run_request_step(task.owner),
             TaskKind::RestoreHookScan => self.run_restore_hook_step(),
             TaskKind::SenderQueries => self.run_sender_query_step(),

@@ -36,7 +36,7 @@ impl Kernel {
     ) -> TaskState {
         let served_count = self.count_served_events();
         if self.scheduler.has_work(&[WorkClass::Retry])
-            && !self.sweeper.retry_windows.feeder_gate.check_open(served_count)
+            && !self.sweeper.feeder_gate.check_open(served_count)
         {
             return TaskState::AfterOthers;
         }
@@ -44,8 +44,7 @@ impl Kernel {
         let state = step(self);
         let queued_count = self.scheduler.get_total_queue_length().saturating_sub(queue_length);
         let awaited_count = self.count_served_events() + queued_count;
-        self.sweeper.retry_windows.feeder_gate =
-            FeederGate { awaited_count, ..FeederGate::default() };
+        self.sweeper.feeder_gate = FeederGate { awaited_count, ..FeederGate::default() };
         state
     }
 

@@ -11,6 +11,7 @@ pub mod obsolete;
 mod placement;
 mod progress;
 mod record_sample;
+mod rejection_queues;
 pub mod rejections;
 mod restore_hooks;
 mod retry_window;

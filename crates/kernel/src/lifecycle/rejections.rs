@@ -17,7 +17,7 @@ use super::sweeper::WHOLE_HOLDER;
 use crate::{
     Kernel,
     channels::frame::Item,
-    identity::{HolderId, Identity, PromiseId},
+    identity::{HolderId, PromiseId},
     names::{get_lifetime, has_ended},
     scheduler::TaskState,
     storage::{
@@ -129,7 +129,10 @@ impl Kernel {
         job: &mut Sweep,
     ) -> (usize, TaskState) {
         let window = self.sweeper.windows.get(&component).filter(|window| window.is_full);
-        if window.and_then(|window| window.resolvers.keys().next()) != Some(&self.shard) {
+        let is_local =
+            window.and_then(|window| window.resolvers.keys().next()) == Some(&self.shard);
+        // Only a termination's rejections of local promises go straight to inboxes.
+        if !is_local || incarnation != WHOLE_HOLDER {
             return self.advance_rejections(component, incarnation, job);
         }
         let mut rejected_count = 0;
@@ -149,8 +152,8 @@ impl Kernel {
     ) -> (usize, TaskState) {
         // A termination causes no retries.
         let is_paced = incarnation != WHOLE_HOLDER;
-        if is_paced && let Err(recount_time) = self.get_rejection_credit(component) {
-            return (0, TaskState::IdleUntil(recount_time));
+        if is_paced && let Err(review_time) = self.get_rejection_credit(component) {
+            return (0, TaskState::IdleUntil(review_time));
         }
         let window = self.sweeper.windows.remove(&component);
         let mut window = window.unwrap_or_else(|| RejectionWindow::new(job));
@@ -171,7 +174,6 @@ impl Kernel {
             }
         }
         if is_paced {
-            self.record_rejections(component, resolvers.len() as u64);
             self.send_rejection_page(component, incarnation, &resolvers);
         } else {
             resolvers.iter().for_each(|(name, held)| self.reject_resolver(component, *name, *held));
@@ -197,19 +199,18 @@ impl Kernel {
     ) {
         self.statistics.upgrade_rejection_count += resolvers.len() as u64;
         let promises = Vec::from_iter(resolvers.iter().map(|(_, held)| held.resolver.promise));
-        let Some(&PromiseId { shard, .. }) = promises.first() else { return };
-        let page =
-            RejectionPage { component: self.get_component_id(holder), incarnation, promises };
-        match shard == self.shard {
-            true => self.apply_rejection_page(page),
-            false => self.send_item(shard, Item::Rejections(Box::new(page))),
-        }
+        let component = self.get_component_id(holder);
+        self.send_rejections(RejectionPage { component, incarnation, promises });
     }
 
-    pub(crate) fn apply_rejection_page(&mut self, page: RejectionPage) {
-        let (component, incarnation) = (Identity::Component(page.component), page.incarnation);
-        for promise in page.promises {
-            self.settle_promise(promise, Err(Reason::Upgraded { component, incarnation }.into()));
+    /// The component of `page` is in this shard.
+    pub(crate) fn send_rejections(&mut self, page: RejectionPage) {
+        let Some(&PromiseId { shard, .. }) = page.promises.first() else { return };
+        let holder = HolderId::from_hosted(page.component);
+        self.record_rejections(holder, shard, page.promises.len() as u64);
+        match shard == self.shard {
+            true => self.queue_rejections(page),
+            false => self.send_item(shard, Item::Rejections(Box::new(page))),
         }
     }
 

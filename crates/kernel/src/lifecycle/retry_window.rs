@@ -1,100 +1,149 @@
-//! Paces an upgrade's rejections by the retries that the upgraded component serves.
+//! Paces an upgrade's rejections by the waiters that get them, and by the retries that are served.
 //!
-//! Each rejection takes a slot of a window, and each served retry frees one. So waiters are told as
-//! fast as the component can serve them, whatever its speed and its load. A waiter need not retry,
-//! and its shard may be unreachable, so a periodic recount frees the slots of the retries that have
-//! not arrived. See `journal/design/storm-batching.md`.
+//! A rejection takes a slot of a window until its waiter's shard returns a receipt for it. The retry
+//! that travels with that receipt takes one until it is served. So waiters are told as fast as both
+//! sides can serve them, whatever their speed and their load. A side that makes no progress for
+//! [`RETRY_STALL_TIMEOUT`] holds no slots. See `journal/design/rejection-receipts.md`.
 
 use rustc_hash::FxHashMap;
-use vatwork_types::MonotonicTime;
+use vatwork_types::{MonotonicTime, ShardId};
 
-use super::feeders::FeederGate;
 use crate::{
     Kernel,
     identity::HolderId,
     scheduler::{Task, TaskKind, WorkClass},
-    tuning::{REJECTION_PAGE_LENGTH, RETRY_RECOUNT_INTERVAL, RETRY_WINDOW_LENGTH},
+    tuning::{REJECTION_PAGE_LENGTH, RETRY_STALL_TIMEOUT, RETRY_WINDOW_LENGTH},
 };
+
+/// The rejections that one shard has yet to deliver.
+#[derive(Default)]
+struct Destination {
+    slot_count: u64,
+    /// Of its latest receipt, or of the first rejection after it had none left.
+    progress_time: MonotonicTime,
+    /// Its rejections take no slots until its next receipt.
+    is_stalled: bool,
+}
 
 #[derive(Default)]
 struct RetryWindow {
-    used_count: u64,
+    destinations: FxHashMap<ShardId, Destination>,
+    /// The sum of their slots.
+    rejection_count: u64,
     /// The retries in the inbox. It lacks those that were queued before the window existed.
     inbox_count: u64,
-    has_served_retry: bool,
-    recount_time: MonotonicTime,
+    /// When a retry was last served, or none was queued.
+    service_time: MonotonicTime,
+    review_time: MonotonicTime,
+    /// A task has been refused credit.
+    is_awaited: bool,
 }
 
 impl RetryWindow {
-    /// The free slots, unless they are too few for a page.
-    fn find_credit(&self) -> Option<u64> {
-        let free_count = RETRY_WINDOW_LENGTH.saturating_sub(self.used_count);
+    /// The free slots, unless they are too few for a page. `deferred_count` retries wait in segments.
+    fn find_credit(&mut self, now: MonotonicTime, deferred_count: u64) -> Option<u64> {
+        let queued_count = self.inbox_count + deferred_count;
+        if queued_count == 0 {
+            self.service_time = now;
+        }
+        // A suspended component must not hold its waiters.
+        let is_serving = now < self.service_time + RETRY_STALL_TIMEOUT;
+        let used_count = self.rejection_count + if is_serving { queued_count } else { 0 };
+        let free_count = RETRY_WINDOW_LENGTH.saturating_sub(used_count);
         (free_count >= REJECTION_PAGE_LENGTH).then_some(free_count)
     }
 
-    /// Keeps the slots of the retries that are in the inbox or deferred. They do not count while none
-    /// is served, or a suspended component would hold its waiters.
-    fn recount_slots(&mut self, now: MonotonicTime, deferred_count: u64) {
-        let queued_count = self.inbox_count + deferred_count;
-        let has_served_retry = std::mem::take(&mut self.has_served_retry);
-        self.used_count = if has_served_retry { self.used_count.min(queued_count) } else { 0 };
-        self.recount_time = now + RETRY_RECOUNT_INTERVAL;
+    fn release_stalled_destinations(&mut self, now: MonotonicTime) {
+        for destination in self.destinations.values_mut() {
+            if destination.slot_count > 0 && destination.progress_time + RETRY_STALL_TIMEOUT <= now
+            {
+                self.rejection_count -= std::mem::take(&mut destination.slot_count);
+                destination.is_stalled = true;
+            }
+        }
+        self.review_time = now + RETRY_STALL_TIMEOUT / 4;
     }
 
-    /// Returns whether the window has just regained credit.
-    fn free_slot(&mut self) -> bool {
-        let had_credit = self.find_credit().is_some();
-        (self.used_count, self.has_served_retry) = (self.used_count.saturating_sub(1), true);
-        !had_credit && self.find_credit().is_some()
+    fn add_rejections(&mut self, now: MonotonicTime, shard: ShardId, count: u64) {
+        let destination = self.destinations.entry(shard).or_default();
+        if destination.slot_count == 0 {
+            destination.progress_time = now;
+        }
+        if !destination.is_stalled {
+            destination.slot_count += count;
+            self.rejection_count += count;
+        }
+    }
+
+    /// `count` can include rejections that took no slot, or that a previous leader sent.
+    fn add_receipt(&mut self, now: MonotonicTime, shard: ShardId, count: u64) {
+        let Some(destination) = self.destinations.get_mut(&shard) else { return };
+        let count = count.min(destination.slot_count);
+        let slot_count = destination.slot_count - count;
+        *destination = Destination { slot_count, progress_time: now, is_stalled: false };
+        self.rejection_count -= count;
     }
 }
 
+/// Of the components that have recently sent rejections.
 #[derive(Default)]
-pub struct RetryWindows {
-    /// Of the components that have recently sent rejections.
-    windows: FxHashMap<HolderId, RetryWindow>,
-    pub(super) feeder_gate: FeederGate,
-}
+pub struct RetryWindows(FxHashMap<HolderId, RetryWindow>);
 
 impl Kernel {
-    /// Returns how many promises `component` can reject, or else when to ask again. Served retries
-    /// wake its tasks sooner.
+    /// Returns how many promises `component` can reject, or else when to ask again. Receipts and
+    /// served retries wake its tasks sooner.
     pub(crate) fn get_rejection_credit(
         &mut self,
         component: HolderId,
     ) -> Result<u64, MonotonicTime> {
-        let (windows, now) = (&mut self.sweeper.retry_windows.windows, self.now.monotonic);
+        let (windows, now) = (&mut self.sweeper.retry_windows.0, self.now.monotonic);
         if !windows.contains_key(&component) {
-            windows.retain(|_, window| now < window.recount_time + RETRY_RECOUNT_INTERVAL);
+            windows.retain(|_, window| now < window.review_time + RETRY_STALL_TIMEOUT);
         }
         let window = windows.entry(component).or_default();
-        if window.recount_time <= now {
-            window.recount_slots(now, self.deferred.count_messages(component));
+        if window.review_time <= now {
+            window.release_stalled_destinations(now);
         }
-        window.find_credit().ok_or(window.recount_time)
+        let credit = window.find_credit(now, self.deferred.count_messages(component));
+        window.is_awaited |= credit.is_none();
+        credit.ok_or(window.review_time)
     }
 
-    /// Call it after [`Self::get_rejection_credit`].
-    pub(crate) fn record_rejections(&mut self, component: HolderId, rejection_count: u64) {
-        let window = self.sweeper.retry_windows.windows.get_mut(&component);
-        window.expect("credit was granted").used_count += rejection_count;
+    pub(super) fn record_rejections(&mut self, component: HolderId, shard: ShardId, count: u64) {
+        if let Some(window) = self.sweeper.retry_windows.0.get_mut(&component) {
+            window.add_rejections(self.now.monotonic, shard, count);
+        }
+    }
+
+    /// `shard` has delivered `count` rejections of `component`. Their retries are queued here, or follow.
+    pub(crate) fn record_receipt(&mut self, component: HolderId, shard: ShardId, count: u64) {
+        self.update_retry_window(component, |window, now| window.add_receipt(now, shard, count));
     }
 
     /// The inbox of `component` has gained `delta` retries.
     pub(crate) fn adjust_queued_retries(&mut self, component: HolderId, delta: i64) {
-        if let Some(window) = self.sweeper.retry_windows.windows.get_mut(&component) {
+        if let Some(window) = self.sweeper.retry_windows.0.get_mut(&component) {
             window.inbox_count = window.inbox_count.saturating_add_signed(delta);
         }
     }
 
     pub(crate) fn record_served_retry(&mut self, component: HolderId) {
-        if self
-            .sweeper
-            .retry_windows
-            .windows
-            .get_mut(&component)
-            .is_some_and(RetryWindow::free_slot)
+        self.update_retry_window(component, |window, now| window.service_time = now);
+    }
+
+    /// Wakes the tasks that wait for credit if `update` gives them some.
+    fn update_retry_window(
+        &mut self,
+        component: HolderId,
+        update: impl FnOnce(&mut RetryWindow, MonotonicTime),
+    ) {
+        let Some(window) = self.sweeper.retry_windows.0.get_mut(&component) else { return };
+        let now = self.now.monotonic;
+        update(window, now);
+        if window.is_awaited
+            && window.find_credit(now, self.deferred.count_messages(component)).is_some()
         {
+            window.is_awaited = false;
             for kind in [TaskKind::Sweep, TaskKind::FanOut] {
                 self.wake_task(Task::new(kind, component, WorkClass::Retry));
             }
@@ -106,25 +155,39 @@ impl Kernel {
 mod tests {
     use super::*;
 
+    const START: MonotonicTime = MonotonicTime(0);
+    const SHARDS: [ShardId; 2] = [ShardId(1), ShardId(2)];
+
     fn create_full_window() -> RetryWindow {
-        RetryWindow { used_count: RETRY_WINDOW_LENGTH, ..RetryWindow::default() }
+        let mut window = RetryWindow::default();
+        assert_eq!(window.find_credit(START, 0), Some(RETRY_WINDOW_LENGTH));
+        for shard in SHARDS {
+            window.add_rejections(START, shard, RETRY_WINDOW_LENGTH / 2);
+        }
+        window
     }
 
     #[test]
-    fn full_window_reopens_once_when_a_page_of_retries_is_served() {
-        let mut window = create_full_window();
-        let openings = (1..=2 * REJECTION_PAGE_LENGTH).filter(|_| window.free_slot());
-        assert_eq!(Vec::from_iter(openings), [REJECTION_PAGE_LENGTH]);
+    fn slow_shard_keeps_its_slots_and_a_silent_one_takes_none_until_its_next_receipt() {
+        let (mut window, [slow, silent]) = (create_full_window(), SHARDS);
+        window.add_receipt(START + RETRY_STALL_TIMEOUT / 2, slow, 1);
+        assert_eq!(window.find_credit(START, 0), None);
+
+        let now = START + RETRY_STALL_TIMEOUT;
+        window.release_stalled_destinations(now);
+        window.add_rejections(now, silent, 1000);
+        assert_eq!(window.find_credit(now, 0), Some(RETRY_WINDOW_LENGTH / 2 + 1));
+        window.add_receipt(now, silent, 64);
+        window.add_rejections(now, silent, 1);
+        assert_eq!(window.find_credit(now, 0), Some(RETRY_WINDOW_LENGTH / 2));
     }
 
     #[test]
-    fn recount_keeps_only_the_queued_retries_of_a_component_that_serves_them() {
+    fn queued_retries_keep_their_slots_only_while_the_component_serves_some() {
         let mut window = create_full_window();
+        window.add_receipt(START, SHARDS[0], 1000);
         window.inbox_count = 20;
-        window.free_slot();
-        window.recount_slots(MonotonicTime(0), 100);
-        assert_eq!(window.find_credit(), Some(RETRY_WINDOW_LENGTH - 120));
-        window.recount_slots(MonotonicTime(0), 100);
-        assert_eq!(window.find_credit(), Some(RETRY_WINDOW_LENGTH));
+        assert_eq!(window.find_credit(START + RETRY_STALL_TIMEOUT / 2, 100), Some(880));
+        assert_eq!(window.find_credit(START + RETRY_STALL_TIMEOUT, 100), Some(1000));
     }
 }

@@ -10,7 +10,9 @@ use rustc_hash::FxHashMap;
 use vatwork_abi::{Incarnation, NameKind};
 
 use super::{
+    feeders::FeederGate,
     progress::RecentUpgrades,
+    rejection_queues::RejectionQueues,
     rejections::{RejectionCursor, RejectionWindow},
     retry_window::RetryWindows,
 };
@@ -39,6 +41,8 @@ pub struct Sweeper {
     waiting_holders: BTreeSet<HolderId>,
     pub(super) windows: FxHashMap<HolderId, RejectionWindow>,
     pub(super) retry_windows: RetryWindows,
+    pub(super) rejection_queues: RejectionQueues,
+    pub(super) feeder_gate: FeederGate,
     pub(super) recent_upgrades: RecentUpgrades,
 }
 
@@ -53,8 +57,9 @@ fn get_sweep_task(&SweepKey(holder, phase, _): &SweepKey) -> Task {
 }
 
 impl Sweeper {
+    /// Includes the queues of received rejections.
     pub fn get_job_count(&self) -> u64 {
-        self.job_count
+        self.job_count + self.rejection_queues.get_count()
     }
 
     fn register_job(&mut self, SweepKey(holder, phase, incarnation): SweepKey) {
@@ -92,6 +97,7 @@ impl Kernel {
             self.wake_task(get_sweep_task(&key));
             self.sweeper.register_job(key);
         }
+        self.load_rejection_queues();
     }
 
     /// Makes the waiting jobs check their conditions again.

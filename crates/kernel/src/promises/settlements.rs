@@ -268,7 +268,7 @@ impl Kernel {
         let is_paced =
             find_upgraded_component(self.store.get_promise(first.promise)) == Some(owner);
         let max_count = match is_paced.then(|| self.get_rejection_credit(task.owner)) {
-            Some(Err(recount_time)) => return TaskState::IdleUntil(recount_time),
+            Some(Err(review_time)) => return TaskState::IdleUntil(review_time),
             Some(Ok(credit)) => credit,
             None => u64::MAX,
         };
@@ -282,9 +282,6 @@ impl Kernel {
         }
         self.end_turn(task, settlement, has_more);
         self.run_settlements(STEP_TIME_NS);
-        if is_paced {
-            self.record_rejections(task.owner, served_count);
-        }
         TaskState::from_readiness(self.settlements.queues.contains_key(&task))
     }
 

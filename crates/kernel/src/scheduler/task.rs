@@ -43,6 +43,8 @@ pub enum TaskKind {
     Modules,
     /// Registers references, closes idle pairs and removes unneeded nodes.
     ReferenceTrees,
+    /// Applies the queued rejections of upgrades.
+    Rejections,
     /// Clients' requests that wait for the owner's turn.
     Requests,
     RestoreHookScan,

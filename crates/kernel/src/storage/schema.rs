@@ -261,6 +261,11 @@ define_tables! {
         holder: HolderId, phase: SweepPhase, incarnation: Incarnation
     ) => Sweep;
 
+    /// For each upgraded component, its rejections of this shard's promises that are not applied yet.
+    246 Resident rejection_queues: RejectionQueueKey(component: ComponentId) => QueueBounds;
+    247 Lazy rejection_pages: RejectionPageKey(component: ComponentId, index: u64)
+        => crate::lifecycle::rejections::RejectionPage;
+
     /// Present if the shard is restored from a backup.
     29 Lazy restore: RestoreKey(unit: ()) => RestoreProgress;
     /// Queue of records that the control group has yet to add to the audit log.

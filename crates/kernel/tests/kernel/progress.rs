@@ -2,12 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use vatwork_abi::services::{TERMINATE, TerminateArguments};
 use vatwork_types::{ShardId, progress::WorkQueue};
 
-use crate::{
-    rejections::{run_without_slices, upgrade_hub},
-    support::*,
-};
+use crate::{rejections::run_without_slices, support::*};
 
 /// The queues of `shard` whose head is the same before and after one of `step_count` steps.
 fn find_stalled_queues(
@@ -62,7 +60,13 @@ fn channel_is_stalled_while_either_direction_is_broken() {
 
 #[test]
 fn channel_whose_receiver_defers_rejections_is_not_stalled() {
-    let (mut client, _) = upgrade_hub();
+    let mut client = Client::new(3);
+    let (hub, waiter) = (client.spawn_service(2), client.spawn_service(3).root);
+    let calls = Calls { target: hub.root, method: "subscribe".into(), count: 1600, retry_count: 0 };
+    client.call_method::<()>(waiter, "call_many", calls);
+    client.run_until_idle();
+    let arguments = TerminateArguments { reason: "test".into() };
+    client.submit_command(create_call(hub.admin, TERMINATE, arguments));
     let run_step = |client: &mut Client| run_without_slices(client, 3, 1000);
     run_step(&mut client);
     assert_eq!(find_stalled_queues(&mut client, 2, 3, run_step), []);

@@ -12,7 +12,7 @@ const WAITER_SHARD_COUNT: u32 = 6;
 const PROMISE_COUNT: u64 = 9600;
 
 /// Returns once the hub, in shard 2, has switched. Its resolvers alternate between the other shards.
-pub fn upgrade_hub() -> (Client, Spawned) {
+fn upgrade_hub() -> (Client, Spawned) {
     let mut client = Client::with_config(
         2 + WAITER_SHARD_COUNT,
         KernelConfig { sweep_step_delay: ROUND_TIME, ..KernelConfig::default() },

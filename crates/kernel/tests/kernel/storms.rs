@@ -302,6 +302,44 @@ fn rejections_are_queued_no_faster_than_a_shard_with_short_slices_delivers_them(
 }
 
 #[test]
+fn foreground_traffic_neither_applies_a_slow_shards_rejections_nor_returns_their_credit() {
+    for wait in [Wait::Hold, Wait::Follow] {
+        let mut storm = Storm::with_waiters(wait, true, |_| 3);
+        let (caller, target) = (storm.spawn_component(HUB_SHARD), storm.spawn_component(3));
+        storm.client.get_shard(3).slice_budget.background = Duration::from_micros(100);
+        storm.upgrade_hub();
+        // Each call crosses the channel that carries the rejections.
+        let subscription = Subscription { hub: target.root, wait: Wait::Hold, retries: false };
+        for round_index in 0..600 {
+            storm.client.submit_command(create_call(caller.root, "subscribe", (subscription, 1)));
+            storm.client.run_round();
+            let queued_count = storm.client.get_statistics(3).queued_event_count;
+            assert!(queued_count <= 64, "{wait:?} {round_index} queued_count={queued_count}");
+        }
+        let (sent_count, delivered_count) = (
+            storm.client.get_statistics(HUB_SHARD).upgrade_rejection_count,
+            storm.count_remote_notifications(),
+        );
+        assert!(delivered_count > 1000, "delivered_count={delivered_count}");
+        assert!(
+            sent_count <= delivered_count + RETRY_WINDOW_LENGTH + 64,
+            "sent_count={sent_count}"
+        );
+
+        // The queued pages survive both leaders.
+        for shard in [3, HUB_SHARD] {
+            storm.client.restart_leader(shard);
+            storm.client.audit_state();
+        }
+        storm.client.get_shard(3).slice_budget.background = Duration::from_millis(5);
+        storm.client.run_until_idle();
+        let tables = storm.client.inspect_owner(storm.hub.root).tables;
+        assert!(wait == Wait::Follow || tables.decided_promise_count == WAITER_COUNT + 1);
+        storm.client.audit_state();
+    }
+}
+
+#[test]
 fn retries_that_yield_or_trap_as_they_arrive_are_each_delivered_once() {
     let mut client = Client::new(2);
     let manifest = create_manifest(&["subscribe"], &[], 1);

@@ -1,0 +1,33 @@
+# Stored pages of rejections, receipts, and yielding to an overloaded foreground
+
+## Problem
+
+A hub upgrade shortly after a failover stalled callers for 2 to 9 s, because the successor's thread was overloaded and the storm did not notice.
+
+| Cause | Effect |
+|---|---|
+| A foreground item ends the deferral of its channel. With few shards, every channel has one every millisecond. | Each page of rejections was applied in foreground time, with two cold reads for each promise. Its notifications were then logged, stored and read back. |
+| The retry window forgot the retries that had not arrived within 50 ms. | The hub sent 160,000 rejections a second to shards that delivered a tenth of that. |
+| Background work kept a quarter of a saturated thread. | A backlog that the thread could just have worked off grew instead. |
+
+The kernel test `foreground_traffic_neither_applies_a_slow_shards_rejections_nor_returns_their_credit` shows the first two.
+
+## Decision
+
+- **A page is stored as one row when it arrives,** and a task of the class `Retry` applies 16 promises in a step. No event is ordered behind an upgrade's rejection, so nothing has to force it.
+  The rejections of a shared promise's followers travel as pages too, which the receiver merges.
+- **Each step returns a receipt.** The hub frees a slot when the receipt arrives, and counts the retry from then until it is served. A waiter that does not retry therefore needs no timeout.
+- **A shard without a receipt for 150 ms holds no slots.** Its pages are then sent freely, which costs it one row for 64 promises.
+- **While every turn leaves foreground work over, background work gets 0.1 ms of a turn instead of 0.5,** for up to 10 s.
+
+## Rejected
+
+These were only reasoned about.
+
+| Option | Why not |
+|---|---|
+| Receipts alone, with two pages outstanding for each shard | It bounds the forced work, but skewed waiters would get 128 rejections in a round trip, which can take 120 ms with batched frames. |
+| A second channel for background items | Reference counts rely on one order between two shards. |
+| No window, with the waiters' shards pacing themselves by acknowledgements | A foreground item makes the hub acknowledge retries that it has only queued. |
+| Acknowledgements as receipts | The same, for rejections. |
+| Yielding without a time limit | Exits produce sweeps in proportion to the foreground work, so a lasting overload would let them grow without bound. |
