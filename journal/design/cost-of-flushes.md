@@ -55,8 +55,7 @@ and a timeout of 150 s. There was one run each, and the host took no CPU time.
 
 0.3 completed 11,275 messages/s, with a trades' median of 768 ms and a slowest call of 45.5 s.
 
-**Both overloaded runs of the new code stopped in the same phase, and the cause is open.** That phase collects the last replies,
-probes forged names and starts the audit. The next step is to repeat the run without a timeout and see which calls are outstanding.
+Both overloaded runs of the new code stopped in the same phase. The cause was [in the load generator](../bugs/slow-drain-after-overload.md).
 
 ## Peaks on three nodes
 

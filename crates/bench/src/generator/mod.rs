@@ -30,7 +30,7 @@ use self::{retries::Operation, tracker::Tracker};
 use crate::{
     options::RefusalPolicy,
     report::timeline::BUCKET_US,
-    workload::{Clock, Random, Recorder, Worker},
+    workload::{Clock, Completion, Random, Recorder, Worker},
 };
 
 /// Bounds memory under overload. Beyond it the schedule falls behind, which counts as latency.
@@ -70,6 +70,16 @@ pub(crate) struct Generator {
     pub failure_class: usize,
     /// After the stop time, the longest wait for the next answer.
     pub drain_timeout: Duration,
+}
+
+/// Takes the attempts that have ended, without waiting.
+fn record_completions(
+    in_flight: &mut FuturesUnordered<impl Future<Output = (Operation, u64, Result<Completion>)>>,
+    tracker: &mut Tracker,
+) {
+    // Tokio's cooperative budget would otherwise make ready operations look pending.
+    let poll_next = || tokio::task::unconstrained(in_flight.next()).now_or_never().flatten();
+    std::iter::from_fn(poll_next).for_each(|completion| tracker.record_completion(completion));
 }
 
 impl Generator {
@@ -142,11 +152,7 @@ impl Generator {
                     result = &mut timer => result?,
                 }
             }
-            // Tokio's cooperative budget would otherwise make ready operations look pending.
-            let poll_next =
-                || tokio::task::unconstrained(in_flight.next()).now_or_never().flatten();
-            std::iter::from_fn(poll_next)
-                .for_each(|completion| tracker.record_completion(completion));
+            record_completions(&mut in_flight, &mut tracker);
             tracker.publish_progress();
         };
 
@@ -159,6 +165,13 @@ impl Generator {
             }
             in_flight
                 .extend(tracker.pop_retries(now_us).map(|retry| start_attempt(retry, now_us).0));
+            // The client refuses most retries at once. Without this, the others would wait for its
+            // I/O task until the burst has ended, which it takes for a further sign of overload.
+            tokio::task::yield_now().await;
+            record_completions(&mut in_flight, &mut tracker);
+            if in_flight.len() + tracker.retries.len() == 0 {
+                break;
+            }
             let wake_us = deadline_us.min(tracker.retries.get_next_time_us());
             tokio::select! {
                 biased;

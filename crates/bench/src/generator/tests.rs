@@ -1,19 +1,22 @@
-use std::time::Instant;
+use std::{sync::atomic::AtomicUsize, time::Instant};
 
 use rand::SeedableRng;
 
 use super::*;
-use crate::workload::{Completion, recorder::History};
+use crate::workload::recorder::History;
 
 const STOP_US: u64 = 500_000;
 const RETRY_HINT: Duration = Duration::from_millis(600);
 
 /// A worker whose operations complete at once or never.
+#[derive(Default)]
 struct TestWorker {
     started_count: u64,
     is_answering: bool,
     /// This many attempts, the first ones, are refused.
     refusal_count: u64,
+    /// The attempts since another task of the thread has reset this.
+    burst_length: Arc<AtomicUsize>,
 }
 
 impl Worker for TestWorker {
@@ -22,6 +25,7 @@ impl Worker for TestWorker {
         _: &mut Random,
     ) -> impl Future<Output = Result<Completion>> + use<> {
         self.started_count += 1;
+        self.burst_length.fetch_add(1, Relaxed);
         let is_answering = self.is_answering;
         let is_refused = self.started_count <= self.refusal_count;
         async move {
@@ -41,7 +45,7 @@ impl Worker for TestWorker {
 }
 
 async fn run_generator(pacing: Pacing, is_answering: bool) -> (Measurement, u64) {
-    let worker = TestWorker { started_count: 0, is_answering, refusal_count: 0 };
+    let worker = TestWorker { is_answering, ..TestWorker::default() };
     run_worker(worker, pacing, RefusalPolicy::Retry).await
 }
 
@@ -88,7 +92,7 @@ async fn overloaded_run_ends_and_accounts_for_every_due_operation() {
 #[tokio::test]
 async fn refused_operation_is_either_dropped_or_retried_at_the_cost_of_latency() {
     let run_policy = async |policy| {
-        let worker = TestWorker { started_count: 0, is_answering: true, refusal_count: 1 };
+        let worker = TestWorker { is_answering: true, refusal_count: 1, ..TestWorker::default() };
         run_worker(worker, Pacing::OpenLoop { operations_per_second: 100.0 }, policy).await.0
     };
     for (policy, dropped_count) in [(RefusalPolicy::Retry, 0), (RefusalPolicy::Drop, 1)] {
@@ -108,4 +112,26 @@ async fn closed_loop_never_exceeds_its_concurrency() {
     let (measurement, started_count) =
         run_generator(Pacing::ClosedLoop { concurrency: 7 }, false).await;
     assert_eq!((started_count, measurement.unanswered_count, measurement.unsent_count), (7, 7, 0));
+}
+
+#[tokio::test]
+async fn retries_after_the_stop_time_let_the_client_send_between_batches() {
+    // `RETRY_HINT` exceeds `STOP_US`, so every retry follows the stop time.
+    let concurrency = 100 * MAX_BATCH_SIZE;
+    let worker =
+        TestWorker { is_answering: true, refusal_count: concurrency as u64, ..Default::default() };
+    let (burst_length, max_length) = (worker.burst_length.clone(), Arc::new(AtomicUsize::new(0)));
+    let recorded_length = max_length.clone();
+    let client_task = tokio::spawn(async move {
+        loop {
+            recorded_length.fetch_max(burst_length.swap(0, Relaxed), Relaxed);
+            tokio::task::yield_now().await;
+        }
+    });
+    let pacing = Pacing::ClosedLoop { concurrency };
+    let (measurement, _) = run_worker(worker, pacing, RefusalPolicy::Retry).await;
+    tokio::task::yield_now().await;
+    client_task.abort();
+    assert_eq!(measurement.unanswered_count, 0);
+    assert!(max_length.load(Relaxed) <= 4 * MAX_BATCH_SIZE, "max_length={max_length:?}");
 }
