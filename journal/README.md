@@ -461,6 +461,7 @@ open bugs.
 - [Alerts that stayed silent](bugs/silent-alerts.md)
 - [`migrate` skipped the records of a rolled-back version](bugs/skipped-migrations.md)
 - [A terminated target hides a rollout's traps](bugs/skipped-target-hides-traps.md)
+- [An overloaded benchmark took minutes to collect its last replies](bugs/slow-drain-after-overload.md)
 - [Latency on a slow link depended on the size of an earlier upload](bugs/slow-link-test-and-module-size.md)
 - [The Rust client never received a large result on a slow link](bugs/slow-link.md)
 - [Slow links withheld a proof](bugs/slow-links-withhold-proof.md)

@@ -49,6 +49,19 @@ so an outage of the target's shard refuses nothing. A call that waits for a prom
 The first design put each deployment in its predecessor's shard, and refused another `--shard` while keys remained. Rows without references are simple to copy, so `deploy` does that instead:
 a terminated component's keys no longer change. The scope is set under the spawn's key before the spawn, so the successor never runs without it. A moving component can use the same pages.
 
+## Growth
+
+The first version had three leaks, none of which a test of one call could show. `trades` in the kernel's tests now runs 2,000 and 8,000 whole trades, and compares the rows
+of every table and the heap bytes of the kernels. It measures the heap by dropping each kernel under a counting allocator, so it also covers indexes that are added later.
+
+| Leak | Fix | Rejected |
+|---|---|---|
+| No quota counted a key's row, which outlives its session by a day. | The target's shard counts each client's rows, and refuses a new key above the client's quota. | Charging the target would let a client make it trap. One budget for the shard would let a client stop the others. |
+| `keyed_spawns` and `key_scopes` stayed for ever. | Collecting the exit record sets one alarm. The scope stays for the longest retention, because a later deployment copies keys by it. | Deleting them with the exit record: 10,000 exits can pass in a second, and a repeated spawn would then run again. |
+| A component's index of watches stayed until its termination. | It ends with the last watcher. | Ending it whenever it is empty makes each proof scan all of an escrow's monitors. |
+
+A cancelled spawn's row still stays, since the spawn can arrive at any time. Only an interrupted `deploy` leaves one.
+
 ## Cost
 
 A message without a key costs one lookup in a resident table that is nearly always empty, and no write. A keyed call in its target's shard still takes one commit

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ComponentId, SessionId};
+use crate::{ClientId, ComponentId, SessionId};
 
 /// Of a client, a namespace and an idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -10,6 +10,8 @@ pub struct KeyHash(pub u64, pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UsedKey {
+    /// The row counts toward its quota.
+    pub client: ClientId,
     /// The session that has sent the message, and stores its result.
     pub session: SessionId,
     /// A hash of that session's shard and key. Unlike its ID, opening it again keeps this.

@@ -24,6 +24,7 @@ pub fn find_charge_mismatches(readers: &Readers) -> Vec<String> {
         let parameter = format!("charge in shard={shard}");
         mismatches.extend(describe_differences(&parameter, compare_charges(*shard, *reader)));
         mismatches.extend(compare_session_sums(*shard, *reader));
+        mismatches.extend(compare_key_counts(*shard, *reader));
     }
     mismatches
 }
@@ -119,6 +120,15 @@ fn compare_session_sums(shard: ShardId, reader: &dyn StateReader) -> Vec<String>
         mismatches.push(format!("shard={shard} has accounts={stored_accounts:?}, but its sessions add up to {accounts:?}"));
     }
     mismatches
+}
+
+fn compare_key_counts(shard: ShardId, reader: &dyn StateReader) -> Option<String> {
+    let (mut stored_counts, mut counts) = (BTreeMap::new(), BTreeMap::new());
+    visit_rows(reader, |KeyCountKey(client), count| stored_counts.extend([(client, count)]));
+    visit_rows(reader, |_: UsedKeyKey, row| *counts.entry(row.key.client).or_default() += 1);
+    (stored_counts != counts).then(|| {
+        format!("shard={shard} has key_counts={stored_counts:?}, but its keys add up to {counts:?}")
+    })
 }
 
 /// A component's `queued_bytes` and the changes in transit add up to what the shards have reported.

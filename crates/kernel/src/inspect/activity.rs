@@ -1,8 +1,6 @@
 //! Counts each component's deliveries, failures and CPU time. The counts are volatile, because
 //! storing them would add a write to each delivery.
 
-use std::collections::VecDeque;
-
 use rustc_hash::FxHashMap;
 use vatwork_types::{MonotonicTime, inspect::ComponentActivity};
 
@@ -10,8 +8,6 @@ use crate::identity::HolderId;
 
 /// The recent load covers the current period and the one before it.
 const PERIOD_US: u64 = 5_000_000;
-/// This many terminated components keep their counts, so that a rollout sees a canary's last delivery.
-const MAX_TERMINATED_COUNT: usize = 4096;
 
 #[derive(Default)]
 struct Counters {
@@ -36,17 +32,11 @@ impl Counters {
 pub struct ActivityMeter {
     start_time: MonotonicTime,
     components: FxHashMap<HolderId, Counters>,
-    /// Those of `components` that have terminated, oldest first.
-    terminated_components: VecDeque<HolderId>,
 }
 
 impl ActivityMeter {
     pub fn new(start_time: MonotonicTime) -> Self {
-        Self {
-            start_time,
-            components: FxHashMap::default(),
-            terminated_components: VecDeque::new(),
-        }
+        Self { start_time, components: FxHashMap::default() }
     }
 
     pub fn record_delivery(&mut self, component: HolderId, is_failure: bool) {
@@ -55,7 +45,7 @@ impl ActivityMeter {
         counters.failure_count += u64::from(is_failure);
     }
 
-    /// Does nothing before the first delivery to `owner`, or once its counts are evicted.
+    /// Does nothing before the first delivery to `owner`, or once its counts are removed.
     pub fn add_cpu_time(&mut self, owner: HolderId, cpu_ns: u64, now: MonotonicTime) {
         let period = self.get_elapsed_us(now) / PERIOD_US;
         if let Some(counters) = self.components.get_mut(&owner) {
@@ -66,16 +56,9 @@ impl ActivityMeter {
         }
     }
 
-    pub fn record_termination(&mut self, component: HolderId) {
-        if !self.components.contains_key(&component) {
-            return;
-        }
-        if self.terminated_components.len() == MAX_TERMINATED_COUNT
-            && let Some(oldest) = self.terminated_components.pop_front()
-        {
-            self.components.remove(&oldest);
-        }
-        self.terminated_components.push_back(component);
+    /// The counts last as long as the exit record, so that a rollout sees a canary's last delivery.
+    pub fn remove_component(&mut self, component: HolderId) {
+        self.components.remove(&component);
     }
 
     pub fn get_activity(&self, component: HolderId, now: MonotonicTime) -> ComponentActivity {
@@ -129,13 +112,9 @@ mod tests {
     #[test]
     fn cleanup_of_a_removed_component_creates_no_counters() {
         let mut meter = ActivityMeter::new(get_time(0));
-        for index in 0..=MAX_TERMINATED_COUNT as u64 {
-            let component = HolderId { counter: COMPONENT.counter + index, ..COMPONENT };
-            meter.record_delivery(component, false);
-            meter.record_termination(component);
-        }
+        meter.record_delivery(COMPONENT, false);
+        meter.remove_component(COMPONENT);
         meter.add_cpu_time(COMPONENT, 1000, get_time(1));
-        assert!(!meter.components.contains_key(&COMPONENT));
-        assert_eq!(meter.components.len(), MAX_TERMINATED_COUNT);
+        assert!(meter.components.is_empty());
     }
 }

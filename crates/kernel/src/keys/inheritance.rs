@@ -12,10 +12,9 @@ use vatwork_types::{
 use super::{MAX_TRANSIT_TIME, StoredKey, get_retention};
 use crate::{
     Kernel,
-    identity::HolderId,
     storage::{
         Key, KeyRange,
-        schema::{KeyScopeKey, KeyedSpawnKey, SpawnScopeKey, UsedKeyKey},
+        schema::{KeyedSpawnKey, SpawnScopeKey, UsedKeyKey},
     },
     transaction::check_limit,
 };
@@ -66,13 +65,5 @@ impl Kernel {
             }
         }
         Ok(())
-    }
-
-    /// The spawn with `spawn_key` has reserved `component`, or is cancelled.
-    pub(crate) fn assign_key_scope(&mut self, spawn_key: &str, component: Option<HolderId>) {
-        let scope = self.store.remove(SpawnScopeKey(spawn_key.to_owned()));
-        if let Some((component, scope)) = component.zip(scope) {
-            self.store.insert(KeyScopeKey(component), scope);
-        }
     }
 }

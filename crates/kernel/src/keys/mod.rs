@@ -14,12 +14,13 @@
 //! the first session. The second one frees its pending result, and reports a `Conflict`.
 
 mod inheritance;
+mod spawn_keys;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vatwork_types::{
-    ComponentId, SessionId,
+    ClientId, ComponentId, SessionId,
     keys::{KeyHash, UsedKey},
 };
 
@@ -29,8 +30,8 @@ use crate::{
     delivery::routing::create_failure,
     identity::{HolderId, Message},
     storage::{
-        rows::{Alarm, AlarmHandle},
-        schema::{KeyHorizonKey, KeyScopeKey, UnsentClaimKey, UsedKeyKey},
+        rows::{Alarm, AlarmHandle, adjust_count},
+        schema::{KeyCountKey, KeyHorizonKey, KeyScopeKey, UnsentClaimKey, UsedKeyKey},
     },
 };
 
@@ -39,6 +40,8 @@ use crate::{
 const MIN_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// How long a row outlasts its retention, for repeats that are in transit then.
 const MAX_TRANSIT_TIME: Duration = Duration::from_secs(3600);
+/// What a key's row and its alarm count toward the client's quota in the target's shard.
+const KEY_BYTES: u64 = 128;
 /// Owns the alarms that remove the rows.
 pub const ALARM_HOLDER: HolderId = HolderId { is_session: true, ..HolderId::KERNEL };
 
@@ -52,7 +55,7 @@ pub struct KeyClaim {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StoredKey {
-    key: UsedKey,
+    pub key: UsedKey,
     /// Removes this row.
     alarm: AlarmHandle,
 }
@@ -63,6 +66,21 @@ pub enum KeyRefusal {
     Used(SessionId),
     /// The shard has removed a row whose retention included the submission's time.
     TooOld,
+    /// The client's keys and sessions in the target's shard exceed this many bytes.
+    QuotaExceeded(u64),
+}
+
+impl KeyRefusal {
+    pub fn describe_cause(self) -> String {
+        match self {
+            Self::QuotaExceeded(quota_bytes) => format!(
+                "the token's idempotency keys and sessions in the target's shard exceed \
+                 client_quota_bytes={quota_bytes}; a key stays there for at least 25 hours, so call \
+                 without a key or raise the quota"
+            ),
+            _ => "the target may have received an earlier message with its idempotency key".into(),
+        }
+    }
 }
 
 fn get_retention(key: &UsedKey) -> Duration {
@@ -94,6 +112,12 @@ impl Kernel {
         }
         // The keys of a terminated component no longer change, so its successor can copy them.
         if self.store.get_live_incarnation(HolderId::from_hosted(component)).is_some() {
+            let key_count = self.store.get(KeyCountKey(key.client)).copied().unwrap_or(0);
+            if let Some(quota_bytes) =
+                self.find_exceeded_client_quota(key.client, KEY_BYTES * key_count)
+            {
+                return Err(KeyRefusal::QuotaExceeded(quota_bytes));
+            }
             let key = UsedKey { unix_time_us: self.now.unix_us, ..key };
             self.store_key(scope, hash, key, get_retention(&key) + MAX_TRANSIT_TIME);
         }
@@ -119,13 +143,21 @@ impl Kernel {
     fn store_key(&mut self, scope: ComponentId, hash: KeyHash, key: UsedKey, lifetime: Duration) {
         let alarm = self.schedule_alarm(ALARM_HOLDER, lifetime, Alarm::RemoveUsedKey(scope, hash));
         let slot = self.store.get_slot(UsedKeyKey(scope, hash));
-        if let Some(previous) = slot.replace(StoredKey { key, alarm }) {
-            self.cancel_alarm(ALARM_HOLDER, previous.alarm);
+        match slot.replace(StoredKey { key, alarm }) {
+            Some(previous) => self.cancel_alarm(ALARM_HOLDER, previous.alarm),
+            None => self.adjust_key_count(key.client, 1),
         }
+    }
+
+    fn adjust_key_count(&mut self, client: ClientId, delta: i64) {
+        let slot = self.store.get_slot(KeyCountKey(client));
+        adjust_count(slot.get_or_insert_default(), delta);
+        slot.take_if(|count| *count == 0);
     }
 
     pub(crate) fn remove_used_key(&mut self, scope: ComponentId, hash: KeyHash) {
         if let Some(StoredKey { key, .. }) = self.store.remove(UsedKeyKey(scope, hash)) {
+            self.adjust_key_count(key.client, -1);
             self.raise_key_horizon(key.add_duration_s(get_retention(&key).as_secs()));
         }
     }
@@ -156,11 +188,8 @@ impl Kernel {
             false => self.send_item(promise.shard, Item::KeyRefusal(promise, refusal)),
         }
         match needs_dead_letter {
-            true => self.return_to_sender(message, create_failure(REFUSAL_TEXT)),
+            true => self.return_to_sender(message, create_failure(&refusal.describe_cause())),
             false => self.release_message(&message),
         }
     }
 }
-
-pub const REFUSAL_TEXT: &str =
-    "the target may have received an earlier message with its idempotency key";

@@ -208,6 +208,8 @@ impl Kernel {
             self.store.delete(LogKey(component, sequence));
         }
         self.store.remove(DeciderKey(component));
+        self.schedule_spawn_key_removal(component);
+        self.activity.remove_component(component);
         self.store.delete(HistoryKey(component));
         self.store.delete(ComponentKey(component));
     }

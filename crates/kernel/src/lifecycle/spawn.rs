@@ -20,7 +20,7 @@ use crate::{
     quota::{Charge, SPAWN_BYTES},
     storage::{
         rows::{Component, Event, Lane, Status},
-        schema::{ComponentKey, KeyScopeKey, KeyedSpawnKey, TreeMemberKey},
+        schema::{ComponentKey, KeyedSpawnKey, TreeMemberKey},
     },
     transaction::check_limit,
     trees::Ancestry,
@@ -64,8 +64,7 @@ impl Kernel {
         };
         let component = self.names.allocate_holder(false);
         if let Some(key) = arguments.key {
-            self.assign_key_scope(&key, Some(component));
-            self.store.insert(KeyedSpawnKey(key), Some(component));
+            self.store_spawn_key(component, key);
         }
         let row = Component::new(Status::Spawning, arguments.module, arguments.labels);
         self.store.insert(ComponentKey(component), row);
@@ -113,8 +112,7 @@ impl Kernel {
     pub(super) fn release_spawn_key(&mut self, component: HolderId) {
         let request = self.store.peek_message(component, Lane::Admin);
         if let Ok(SpawnArguments { key: Some(key), .. }) = decode_arguments(request) {
-            self.store.remove(KeyScopeKey(component));
-            self.store.delete(KeyedSpawnKey(key));
+            self.delete_spawn_key(component, key);
         }
     }
 
@@ -139,9 +137,7 @@ impl Kernel {
         }
         let KeyArguments { key } = decode_arguments(request)?;
         check_request_key(Some(&key))?;
-        self.assign_key_scope(&key, None);
-        let component = *self.store.get_slot(KeyedSpawnKey(key)).get_or_insert(None);
-        Ok(match component {
+        Ok(match self.cancel_spawn_key(key) {
             None => SpawnStatus::Cancelled,
             Some(component) if self.store.find_component(component).is_none() => {
                 SpawnStatus::Pending

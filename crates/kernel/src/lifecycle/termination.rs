@@ -36,7 +36,6 @@ impl Kernel {
         self.store.remove(FreedRootKindKey(component));
         self.prune_modules(component);
         self.remove_restore_hook(component);
-        self.activity.record_termination(component);
         self.lifecycle.failed_migrations.remove(&component);
         self.mark_trapped_watcher(component);
         self.dissolve_reference_tree(self.get_component_id(component));

@@ -27,7 +27,7 @@ use crate::{
     storage::{
         KeyRange,
         rows::Lane,
-        schema::{DependencyKey, PromiseKey, UsageKey},
+        schema::{DependencyKey, PromiseKey},
     },
 };
 
@@ -134,6 +134,12 @@ pub struct Flushes {
     flush_count: u64,
 }
 
+impl Flushes {
+    pub(super) fn is_running(&self, component: HolderId) -> bool {
+        FLUSH_KINDS.iter().any(|kind| self.running.contains_key(&(component, *kind)))
+    }
+}
+
 pub(super) fn get_flush_task(component: HolderId) -> Task {
     Task::new(TaskKind::Flushes, component, WorkClass::Foreground)
 }
@@ -165,9 +171,7 @@ impl Kernel {
         let index = self.ordering.watches.find_index(component).filter(|index| index.is_complete());
         match (kind, index) {
             (FlushKind::Dependencies, _) => false,
-            (_, None) => {
-                self.store.get(UsageKey(component)).is_none_or(|usage| usage.live.watchers == 0)
-            }
+            (_, None) => !self.has_watchers(component),
             (FlushKind::Watches, Some(index)) => !index.has_watches(),
             (FlushKind::SettledWatches, Some(index)) => {
                 let queued_promises = self.settlements.iter_queued_promises();
@@ -355,6 +359,7 @@ impl Kernel {
         }
         if lanes.is_empty() {
             self.ordering.flushes.running.remove(&(component, kind));
+            self.review_watch_index(component);
             match kind {
                 FlushKind::SettledWatches => {}
                 FlushKind::Watches => self.resume_held_timers(component),

@@ -1,7 +1,8 @@
 //! Indexes the unserved watches and the incomplete joins of each component that has needed a flush.
 //!
-//! The component's first flush under a leader reads its rows in `watchers`, a page at a time. From then on the
-//! index is kept current, so a flush costs nothing for timers, monitors and queued notifications.
+//! A flush of a component without an index reads its rows in `watchers`, a page at a time. The index is then kept
+//! current until the component has no watcher, so a flush costs nothing for timers, monitors and queued
+//! notifications. A monitor announces a flush, so one that is the component's only watcher begins an index.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,7 +20,7 @@ use crate::{
     storage::{
         KeyRange,
         rows::{Lane, Subscription},
-        schema::WatcherKey,
+        schema::{UsageKey, WatcherKey},
     },
 };
 
@@ -38,6 +39,7 @@ struct IncompleteJoin {
     held_lanes: BTreeSet<Lane>,
 }
 
+#[derive(Default)]
 pub struct WatchIndex {
     /// The rows of `watchers` that have yet to be read.
     unread: KeyRange,
@@ -127,9 +129,8 @@ impl Kernel {
     /// Reads a page of the component's watchers. Returns false if its index was complete already.
     pub(super) fn extend_watch_index(&mut self, component: HolderId) -> bool {
         let index = self.ordering.watches.indexes.entry(component).or_insert_with(|| {
-            let (watches, joins, joins_by_contributor, join_deadlines) = Default::default();
             let unread = KeyRange::from_prefix::<WatcherKey>(component);
-            WatchIndex { unread, watches, joins, joins_by_contributor, join_deadlines }
+            WatchIndex { unread, ..WatchIndex::default() }
         });
         if index.is_complete() {
             return false;
@@ -182,8 +183,28 @@ impl Kernel {
         }
     }
 
-    /// A new watcher of `component` has `subscriptions`.
+    /// Leaves out timers.
+    pub(super) fn has_watchers(&mut self, component: HolderId) -> bool {
+        self.store.get(UsageKey(component)).is_some_and(|usage| usage.live.watchers > 0)
+    }
+
+    /// Removes the index of `component` if neither a watcher nor a flush needs it.
+    pub(super) fn review_watch_index(&mut self, component: HolderId) {
+        if self.ordering.watches.find_index(component).is_some()
+            && !self.has_watchers(component)
+            && !self.ordering.flushes.is_running(component)
+        {
+            self.ordering.watches.remove_index(component);
+        }
+    }
+
+    /// A watcher of `component` with `subscriptions` is about to be counted.
     pub(crate) fn index_watches(&mut self, component: HolderId, subscriptions: &[Subscription]) {
+        if subscriptions.iter().any(|watch| watch.promise.is_monitor)
+            && !self.has_watchers(component)
+        {
+            self.ordering.watches.indexes.entry(component).or_default();
+        }
         let watches = &mut self.ordering.watches;
         watches.next_number += 1;
         for watch in subscriptions {
@@ -210,8 +231,19 @@ impl Kernel {
         }
     }
 
+    /// The watcher `name`, which had `subscriptions`, is no longer counted.
+    pub(crate) fn unindex_watcher(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        subscriptions: &[Subscription],
+    ) {
+        self.end_watches(component, name, subscriptions);
+        self.review_watch_index(component);
+    }
+
     /// The watcher `name` is complete or removed, and `subscriptions` include its last unserved ones.
-    pub(crate) fn end_watches(
+    fn end_watches(
         &mut self,
         component: HolderId,
         name: LocalName,

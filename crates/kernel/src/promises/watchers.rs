@@ -101,7 +101,6 @@ impl Kernel {
     /// Does nothing if the watcher is already gone.
     pub(crate) fn remove_watcher(&mut self, component: HolderId, name: LocalName) {
         let Some(watcher) = self.store.remove(WatcherKey(component, name)) else { return };
-        self.end_watches(component, name, &watcher.subscriptions);
         self.store.remove(FailedWatcherKey(component, name));
         if self.store.get_live_incarnation(component).is_some() {
             self.recount_record(
@@ -111,6 +110,7 @@ impl Kernel {
                 None,
             );
         }
+        self.unindex_watcher(component, name, &watcher.subscriptions);
         if let Some(unix_us) = watcher.alarm_time_us {
             self.cancel_timer(component, (unix_us, name));
             self.remove_delayed_result(component, name);

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// The tags of the tables that a replacement edits instead of deleting, in ascending order.
-pub const SESSION_TABLES: [u8; 14] = [
+pub const SESSION_TABLES: [u8; 15] = [
     AlarmKey::TAG,
     SessionKey::TAG,
     SessionIndexKey::TAG,
@@ -36,6 +36,7 @@ pub const SESSION_TABLES: [u8; 14] = [
     ExpiredKey::TAG,
     MinExpiryTimeKey::TAG,
     SessionOpenersKey::TAG,
+    KeyCountKey::TAG,
     UsedKeyKey::TAG,
     KeyScopeKey::TAG,
     KeyHorizonKey::TAG,
@@ -80,7 +81,7 @@ impl RetainedKeys {
         keys.retain_rows(stale_replica, |SessionOpenersKey(session), _| session);
         visit_rows(stale_replica, |key @ AlarmKey(_, _, session, _), alarm| {
             let is_retained = match alarm {
-                Alarm::RemoveUsedKey(..) => true,
+                Alarm::RemoveUsedKey(..) | Alarm::RemoveSpawnKey(..) => true,
                 Alarm::ExpireResult(id) if !is_repeatable(&id) => false,
                 _ => keys.sessions.contains_key(&session),
             };

@@ -12,7 +12,7 @@ use crate::{
     Kernel,
     delivery::routing::create_failure,
     identity::{HolderId, Message, PromiseId},
-    keys::{KeyClaim, KeyRefusal, REFUSAL_TEXT},
+    keys::{KeyClaim, KeyRefusal},
     storage::{
         encode,
         rows::{Session, Subscriber},
@@ -29,7 +29,13 @@ pub fn find_repeatable_key(id: &CommandId) -> Option<&str> {
 }
 
 fn create_error(key: &str, refusal: KeyRefusal) -> RequestError {
-    let KeyRefusal::Used(session) = refusal else { return RequestError::NoStoredResult };
+    let session = match refusal {
+        KeyRefusal::Used(session) => session,
+        KeyRefusal::TooOld => return RequestError::NoStoredResult,
+        KeyRefusal::QuotaExceeded(_) => {
+            return RequestError::Invalid { message: refusal.describe_cause() };
+        }
+    };
     let advice = format!(
         "the target has received a message with this key from session={session}: fetch the key's \
          result there, or use a new key for a new call; this one is refused as if"
@@ -69,12 +75,12 @@ impl Kernel {
         let origin = xxh3_64(&encode(&(shard, session_key)));
         KeyClaim {
             hash: KeyHash((hash >> u64::BITS) as u64, hash as u64),
-            key: UsedKey { session, origin, unix_time_us, retention_s: *idle_timeout_s },
+            key: UsedKey { client, session, origin, unix_time_us, retention_s: *idle_timeout_s },
         }
     }
 
     /// The target has refused the message whose reply is `promise`. The refusal is not stored, because
-    /// the target refuses every repeat too.
+    /// the target judges every repeat too.
     pub(crate) fn refuse_keyed_command(&mut self, promise: PromiseId, refusal: KeyRefusal) {
         let row = self.store.get(PromiseKey(promise));
         if let Some(Subscriber::Command(session, id)) =
@@ -87,7 +93,7 @@ impl Kernel {
             self.discard_result(session, id);
         }
         // For the holders of a pipelined call's promise.
-        let causes = vec![create_failure(REFUSAL_TEXT).reason];
+        let causes = vec![create_failure(&refusal.describe_cause()).reason];
         self.settle_promise(promise, Err(Rejection { causes, ..Reason::ResolverDropped.into() }));
     }
 }

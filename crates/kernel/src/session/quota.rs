@@ -57,6 +57,16 @@ impl Kernel {
         }
     }
 
+    /// The quota of `client`, if its sessions in this shard and `other_bytes` exceed that.
+    pub(crate) fn find_exceeded_client_quota(
+        &mut self,
+        client: ClientId,
+        other_bytes: u64,
+    ) -> Option<u64> {
+        let used_bytes = self.get_account(client).byte_count + other_bytes;
+        Some(self.get_client_quota()).filter(|quota_bytes| used_bytes > *quota_bytes)
+    }
+
     /// Counts only large results, so that ordinary keys and references never make a watch fail.
     fn check_session_quota(&mut self, session: HolderId) -> Result<(), String> {
         let details = self.store.get(SessionDetailsKey(session));

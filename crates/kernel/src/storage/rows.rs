@@ -328,6 +328,7 @@ pub enum Alarm {
     RemoveExpiredKey(String),
     RemoveExpiredKeys(Box<KeyRange>),
     RemoveUsedKey(ComponentId, vatwork_types::keys::KeyHash),
+    RemoveSpawnKey(HolderId, String),
 }
 
 /// A FIFO queue within a component's inbox.

@@ -151,6 +151,8 @@ define_tables! {
     6 Lazy history: HistoryKey(component: HolderId) => Vec<UpgradeRecord>;
     /// The component of each spawn with a key, or `None` if the spawn was cancelled.
     130 Lazy keyed_spawns: KeyedSpawnKey(key: String) => Option<HolderId>;
+    /// The reverse of `keyed_spawns`, until the component's exit record is collected.
+    212 Lazy spawn_keys: SpawnKeyKey(component: HolderId) => String;
     /// The most recent log records.
     7 Lazy logs: LogKey(component: HolderId, sequence: u64) => LogRecord;
     8 Lazy dead_letters: DeadLetterKey(component: HolderId, sequence: u64) => StoredDeadLetter;
@@ -229,7 +231,9 @@ define_tables! {
     148 Bulk cached_traces: CachedTraceKey(session: HolderId, key: String) => TraceId;
     /// The [idempotency keys](crate::keys) of the messages that this shard's components have received.
     236 Lazy used_keys: UsedKeyKey(scope: ComponentId, hash: KeyHash) => crate::keys::StoredKey;
-    /// The scope of each component that has replaced another under a name. It outlasts the component.
+    /// The number of each client's rows in `used_keys`. Never 0.
+    213 Lazy key_counts: KeyCountKey(client: ClientId) => u64;
+    /// The scope of each component that has replaced another under a name. It outlasts the component's keys.
     237 Lazy key_scopes: KeyScopeKey(component: HolderId) => ComponentId;
     /// The latest Unix time in the retention of a row that `used_keys` no longer has.
     238 Lazy key_horizon: KeyHorizonKey(unit: ()) => u64;

@@ -35,5 +35,6 @@ mod storms;
 mod support;
 mod termination;
 mod timers;
+mod trades;
 mod transactions;
 mod upgrades;

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+use vatwork_kernel::KernelConfig;
 use vatwork_types::keys::KeyInheritance;
 
 use super::*;
@@ -11,7 +12,9 @@ use super::*;
 const HOUR: Duration = Duration::from_secs(3600);
 const KEY: Option<&str> = Some("invoice");
 const DEAD_LETTERS_TAG: u8 = 8;
+const KEYED_SPAWNS_TAG: u8 = 130;
 const USED_KEYS_TAG: u8 = 236;
+const KEY_SCOPES_TAG: u8 = 237;
 const UNSENT_CLAIMS_TAG: u8 = 240;
 
 fn format_unnamed_key(index: u64) -> String {
@@ -322,5 +325,51 @@ fn key_runs_exactly_once_under_random_sessions_failovers_and_deployments() {
         }
         client.run_until_idle();
         client.audit_state();
+    }
+}
+
+#[test]
+fn keys_at_the_target_count_toward_their_clients_quota_until_they_expire() {
+    for session_shard in [1, 2] {
+        let config = KernelConfig { client_quota_bytes: 32 << 10, ..KernelConfig::default() };
+        let mut client = Client::with_config(2, config);
+        let (_, component) = spawn_component(&mut client, 2);
+        // Each session expires before the next, so only the target's rows accumulate.
+        let add_with_new_key = |client: &mut Client, index: u64| {
+            let (mut process, root) = open_with_root(client, session_shard, "desk", component);
+            let key = index.to_string();
+            let response = process.run_command(client, Some(&key), create_call(root, "add", 1));
+            client.advance_time(Duration::from_secs(30));
+            client.run_until_idle();
+            response
+        };
+        let mut responses = (1..300).map(|index| (index, add_with_new_key(&mut client, index)));
+        let (index, refusal) =
+            responses.find(|(index, response)| *response != create_total(*index)).unwrap();
+        assert!(index > 200, "index={index}");
+        assert_invalid(refusal, "idempotency keys and sessions in the target's shard exceed");
+        client.audit_state();
+
+        let mut other = Process::open(&mut client, 2, create_principal(3, "b"), "desk", 0);
+        let call = create_call(other.import_root(&mut client, component), "add", 0);
+        assert_eq!(other.run_command(&mut client, KEY, call), create_total(index - 1));
+        advance_hours(&mut client, 26);
+        assert_eq!(add_with_new_key(&mut client, index), create_total(index));
+        client.audit_state();
+    }
+}
+
+#[test]
+fn spawn_key_and_scope_outlast_their_component_only_for_the_longest_retention() {
+    let config = KernelConfig { max_idle_timeout_s: 30 * 3600, ..KernelConfig::default() };
+    let mut client = Client::with_config(1, config);
+    let (mut service, _) = spawn_component(&mut client, 1);
+    for _ in 0..3 {
+        service = deploy_successor(&mut client, &service, 1);
+    }
+    for (hour_count, expected_count) in [(30, 3), (3, 1)] {
+        advance_hours(&mut client, hour_count);
+        let counts = [KEYED_SPAWNS_TAG, KEY_SCOPES_TAG].map(|tag| count_rows(&mut client, 1, tag));
+        assert_eq!(counts, [expected_count; 2]);
     }
 }
