@@ -129,6 +129,7 @@ open bugs.
 - [Spawn trees](design/spawn-trees.md)
 - [Review of the speed changes and of changed fault tests](design/speed-change-review.md)
 - [Detecting a shard that makes no progress](design/stall-detection.md)
+- [Standby connections](design/standby-connections.md)
 - [Bounding an upgrade's `start`](design/start-budget.md)
 - [Leaders on starved machines](design/starved-leaders.md)
 - [Fault tests timed out until a starved node led again](design/starved-node-in-fault-tests.md)

@@ -99,3 +99,23 @@ def test_route_resets_neither_restart_nor_double_the_ack_timeout():
         assert not dispatcher.is_stalled(start_time + 1.9)
         assert dispatcher.is_stalled(start_time + 2)
         dispatcher.handle_stream_loss(start_time + 2)
+
+
+def test_only_a_reset_that_names_a_new_leader_is_followed_at_once():
+    dispatcher = create_dispatcher([1])
+    for now, (leader, is_immediate) in enumerate([(None, False), (2, True), (2, False), (3, True)]):
+        take_attempts(dispatcher, now)
+        update = {"shard": 1, "leader": leader, "is_reset": True}
+        dispatcher.handle_frame(ServerFrame(route_updates=[update]), now)
+        assert bool(take_attempts(dispatcher, now)) == is_immediate
+    dispatcher.handle_frame(ServerFrame(route_updates=[{"shard": 1, "is_reset": True}]), 5)
+    dispatcher.handle_frame(ServerFrame(route_updates=[{**update, "leader": 4}]), 5)
+    assert take_attempts(dispatcher, 5)
+
+
+def test_response_on_a_previous_stream_brings_the_fetch_forward():
+    dispatcher = create_dispatcher([1])
+    take_attempts(dispatcher, 0)
+    deliver_response(dispatcher, 0, request_id=1, accepted={})
+    dispatcher.handle_misdirected_response(0)
+    assert take_attempts(dispatcher, FETCH_INTERVAL_S / 10)

@@ -105,7 +105,7 @@ impl Driver {
                     driver.dispatcher.submit_requests(Instant::now(), batch.drain(..));
                 }
                 Ok(()) = topology.changed() => {
-                    driver.dispatcher.set_topology(topology.borrow_and_update().clone());
+                    driver.dispatcher.set_topology(Instant::now(), topology.borrow_and_update().clone());
                 }
                 () = &mut timer, if deadline.is_some() => {}
             }

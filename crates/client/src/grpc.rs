@@ -1,6 +1,6 @@
 //! The gRPC transport.
 
-use std::{collections::HashMap, error::Error as _};
+use std::{collections::HashMap, error::Error as _, time::Duration};
 
 use futures::{StreamExt, future::BoxFuture, stream::BoxStream};
 use tonic::{
@@ -24,6 +24,9 @@ const MAX_SERVER_FRAME_BYTES: usize = 64 << 20;
 /// The HTTP/2 library ends a connection whose unread frames, at 256 bytes each, exceed half of this.
 /// The window of the only stream, 2 MiB, fills first and bounds the memory.
 const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
+/// Detects that a standby connection's machine has restarted. A live node pings every 60 s, so this
+/// sends it nothing.
+const TCP_KEEP_ALIVE_DELAY: Duration = Duration::from_secs(75);
 
 pub(crate) struct GrpcTransport {
     tls: ClientTlsConfig,
@@ -52,6 +55,7 @@ impl GrpcTransport {
         let connect = async {
             let endpoint = Endpoint::from_shared(format!("https://{address}"))?
                 .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+                .tcp_keepalive(Some(TCP_KEEP_ALIVE_DELAY))
                 .max_frame_size(vatwork_api::MAX_HTTP2_FRAME_BYTES);
             endpoint.tls_config(self.tls.clone().domain_name(server_name))?.connect().await
         };

@@ -1,10 +1,11 @@
-"""Keeps a stream to some node, and the addresses at which to find another. Nothing here blocks."""
+"""Keeps an active stream to some node and a standby stream to another. Nothing here blocks."""
 
 import math
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from vatwork._liveness import LivenessMonitor
 from vatwork._stream import Stream, StreamEvent
 from vatwork.config import ClientConfig
 from vatwork.errors import UnauthenticatedError, UnreachableError, VatworkError
@@ -15,13 +16,18 @@ ATTEMPT_DELAY_S = 0.25
 RECONNECT_DELAY_S = 0.1
 # How long every reachable node may refuse the token. A new token takes a moment to reach them.
 REFUSAL_TIMEOUT_S = 2.0
+# How long after it is missing a standby stream is opened, so that a brief client opens none.
+STANDBY_DELAY_S = 1.0
+MAX_STANDBY_DELAY_S = 30.0
+# How long a silent stream stays the standby after a switch.
+STANDBY_TIMEOUT_S = 2.0
 
 
 @dataclass(slots=True)
 class AddressState:
     last_use_time: float = -math.inf
     error: VatworkError | None = None
-    """Of the latest attempt since a stream last opened."""
+    """Of the latest attempt since the streams last changed."""
     refusal_start_time: float = math.inf
 
 
@@ -32,44 +38,76 @@ class Connections:
         self.active: Stream | None = None
         self.topology: Topology | None = None
         """The newest one. None until the first stream opens."""
+        self.liveness = LivenessMonitor()
+        self._standby: Stream | None = None
+        self._standby_deadline = math.inf
+        self._is_stalled = False
         self._config = config
         self._deliver_event = deliver_event
         self._addresses: dict[str, AddressState] = {}
         self._update_addresses([])
         self._attempts: dict[str, Stream] = {}
         self._attempt_count = 0
-        """Since a stream last opened."""
-        self._next_attempt_time = -math.inf
+        """Since the streams last changed."""
+        self._attempt_time = -math.inf
+        """When the last attempt started, or the streams changed."""
 
-    def poll(self, now: float, is_stalled: bool) -> float:
-        """Returns when to call it again. `is_stalled` asks for a stream to replace `active`."""
+    def poll(self, now: float, is_stalled: bool, is_waiting: bool) -> float:
+        """Returns when to call it again.
+
+        `is_stalled` asks for a stream to replace `active`, on which a request is unanswered if
+        `is_waiting`.
+        """
+        self._is_stalled = is_stalled
+        if self._standby and self._standby_deadline <= now:
+            self._set_streams(now, self.active, None)
+        if self._standby and is_stalled:
+            self._set_streams(now, self._standby, None)
+            self._is_stalled = False
+        elif self._standby and self.liveness.should_switch():
+            self.liveness.record_switch(now)
+            self._set_streams(now, self._standby, self.active)
+            self._standby_deadline = now + STANDBY_TIMEOUT_S
         if self.active:
             self.active.refresh_topology(now)
-            if not is_stalled:
-                self._close_attempts()
-                return math.inf
-        if self._next_attempt_time <= now:
-            self._start_attempt(now)
-        return self._next_attempt_time
+        if self.active and self._standby:
+            return self.liveness.send_pings(now, is_waiting, self.active, self._standby)
+        if self._get_next_attempt_time() <= now and not self._start_attempt(now):
+            return now + RECONNECT_DELAY_S
+        return self._get_next_attempt_time()
+
+    def handle_frame(self, stream: Stream) -> None:
+        if stream is self.active:
+            self.liveness.restart()
+        elif stream is self._standby:
+            self._standby_deadline = math.inf
+            self.liveness.record_standby_frame()
 
     def handle_topology(self, stream: Stream, topology: Topology, now: float) -> None:
         if self.topology is None or self.topology.version <= topology.version:
             self.topology = topology
             self._update_addresses(list(topology.nodes.values()))
-        if self._attempts.get(stream.address) is stream:
-            del self._attempts[stream.address]
-            self._close_active(now)
-            self._close_attempts()
-            self.active = stream
-            stream.start_exchange()
+        if self._attempts.get(stream.address) is not stream:
+            return
+        del self._attempts[stream.address]
+        if self.active is None or self._is_stalled:
+            self._is_stalled = False
+            self._set_streams(now, stream, None)
+        elif stream.node != self.active.node:
+            self._set_streams(now, self.active, stream)
+        else:
+            stream.close()
+            return
+        stream.start_exchange()
 
     def handle_failure(self, stream: Stream, error: VatworkError, now: float) -> None:
         """Raises the error that ends the client, if there is one."""
-        if stream is self.active:
-            self._close_active(now)
+        if stream in (self.active, self._standby):
+            self._set_streams(now, self._standby if stream is self.active else self.active, None)
         elif self._attempts.get(stream.address) is stream:
             self._attempts.pop(stream.address).close()
-            self._next_attempt_time = now
+            if self._is_stream_urgent():
+                self._attempt_time = -math.inf
         else:
             return
         if not isinstance(error, UnreachableError | UnauthenticatedError):
@@ -86,18 +124,29 @@ class Connections:
             raise next(refusals, UnreachableError("; ".join(map(str, errors))))
 
     def close(self) -> None:
-        self._close_active(0)
-        self._close_attempts()
+        self._set_streams(0, None, None)
 
     def _update_addresses(self, learned_addresses: list[str]) -> None:
         addresses = list({*self._config.endpoints, *learned_addresses})
         random.SystemRandom().shuffle(addresses)
         self._addresses = {key: self._addresses.get(key, AddressState()) for key in addresses}
 
-    def _start_attempt(self, now: float) -> None:
+    def _is_stream_urgent(self) -> bool:
+        return self.active is None or self._is_stalled
+
+    def _get_next_attempt_time(self) -> float:
+        if self._is_stream_urgent():
+            return self._attempt_time + ATTEMPT_DELAY_S if self._attempt_count else -math.inf
+        if self.topology is None or len(self.topology.nodes) < 2:
+            return math.inf
+        delay_s = STANDBY_DELAY_S * max(1, self._attempt_count / 2)
+        return self._attempt_time + min(delay_s, MAX_STANDBY_DELAY_S)
+
+    def _start_attempt(self, now: float) -> bool:
         """Tries the least recently used address, and for every second attempt such an endpoint.
 
-        Behind a load balancer or a tunnel, no learned address answers.
+        Behind a load balancer or a tunnel, no learned address answers. Returns whether an
+        address was available.
         """
         if self.active and self.active.address in self._addresses:
             self._addresses[self.active.address].last_use_time = now - RECONNECT_DELAY_S
@@ -107,23 +156,23 @@ class Connections:
             if key not in self._attempts and state.last_use_time <= now - RECONNECT_DELAY_S
         ]
         if not candidates:
-            self._next_attempt_time = now + RECONNECT_DELAY_S
-            return
+            return False
         _, state, address = min(candidates, key=lambda item: (item[0], item[1].last_use_time))
-        state.last_use_time, self._next_attempt_time = now, now + ATTEMPT_DELAY_S
+        state.last_use_time = self._attempt_time = now
         self._attempt_count += 1
         self._attempts[address] = Stream(self._config, address, self._deliver_event)
+        return True
 
-    def _close_active(self, now: float) -> None:
-        if stream := self.active:
-            self.active = None
-            self._addresses.get(stream.address, AddressState()).last_use_time = now
-            stream.close()
-
-    def _close_attempts(self) -> None:
-        if self._attempt_count:
-            while self._attempts:
-                self._attempts.popitem()[1].close()
-            for state in self._addresses.values():
-                state.error, state.refusal_start_time = None, math.inf
-            self._attempt_count, self._next_attempt_time = 0, -math.inf
+    def _set_streams(self, now: float, active: Stream | None, standby: Stream | None) -> None:
+        """Closes every other stream and attempt."""
+        for stream in (self.active, self._standby):
+            if stream and stream not in (active, standby):
+                self._addresses.get(stream.address, AddressState()).last_use_time = now
+                stream.close()
+        while self._attempts:
+            self._attempts.popitem()[1].close()
+        for state in self._addresses.values():
+            state.error, state.refusal_start_time = None, math.inf
+        self.active, self._standby, self._standby_deadline = active, standby, math.inf
+        self._attempt_count, self._attempt_time = 0, now
+        self.liveness.restart()

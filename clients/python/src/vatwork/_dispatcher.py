@@ -207,6 +207,8 @@ class RequestQueue:
     ack_timeout_s: float = MIN_ACK_TIMEOUT_S
     has_route_reset: bool = False
     """The current node has reset the route since the last response, so its link is not slow."""
+    announced_leader: int = 0
+    """The leader that the latest reset has named, or 0."""
 
     def add_submission(self, submission: Submission) -> None:
         if submission.lane not in self.lanes:
@@ -269,6 +271,10 @@ class Dispatcher:
         """Returns whether an acknowledgement is overdue, so that another node should be used."""
         return any(queue.ack_deadline <= now for queue in self._queues.values())
 
+    def is_waiting(self) -> bool:
+        """Returns whether a request is sent and unanswered."""
+        return bool(self._queues_by_request_id)
+
     def take_requests(self, now: float) -> Iterator[Request]:
         """The caller must copy each request, because the next attempt changes its ID."""
         for key, queue in list(self._queues.items()):
@@ -290,13 +296,22 @@ class Dispatcher:
     def handle_frame(self, frame: ServerFrame, now: float) -> None:
         for response in frame.responses:
             self._handle_response(response, now)
-        reset_shards = {update.shard for update in frame.route_updates if update.is_reset}
+        leaders = {update.shard: update.leader for update in frame.route_updates if update.is_reset}
         for (shard, _), queue in self._queues.items():
-            if shard in reset_shards:
+            if shard in leaders:
                 # A node that cannot reach the shard repeats its reset, which is no progress.
                 ack_deadline = queue.ack_deadline
+                is_new_leader = leaders[shard] not in (0, queue.announced_leader)
+                queue.announced_leader = leaders[shard]
                 self._rewind_queue(queue, now, now + RESET_DELAY_S)
+                for lane in queue.lanes.values() if is_new_leader else ():
+                    lane.resume_time = now
                 queue.ack_deadline, queue.has_route_reset = ack_deadline, True
+
+    def handle_misdirected_response(self, now: float) -> None:
+        """A delayed attempt on a previous stream may have redirected a saved command's outcome."""
+        for queue in self._queues.values():
+            queue.fetch_time = min(queue.fetch_time, now + RESET_DELAY_S)
 
     def handle_stream_loss(self, now: float) -> None:
         for queue in self._queues.values():

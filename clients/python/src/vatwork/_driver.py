@@ -123,16 +123,25 @@ class Driver:
                 maintenance_time = now + MAINTENANCE_INTERVAL_S
                 for task in self.maintenance_tasks.copy():
                     task(now)
-            is_stalled = self._dispatcher.is_stalled(now)
-            deadline = min(maintenance_time, self._connections.poll(now, is_stalled))
-            if stream := self._connections.active:
-                stream.send_requests(self._dispatcher.take_requests(now))
-                deadline = min(deadline, self._dispatcher.get_deadline(now))
+            deadline = min(maintenance_time, self._send_requests(now))
             for event in self._take_events(max(0, deadline - now)):
                 if isinstance(event, Submission):
                     self._dispatcher.add_submission(event)
                 elif event is not None:
                     self._handle_stream_event(event, time.monotonic())
+
+    def _send_requests(self, now: float) -> float:
+        """Returns when to call it again."""
+        connections, dispatcher, deadline = self._connections, self._dispatcher, math.inf
+        if stream := connections.active:
+            byte_count = stream.send_requests(dispatcher.take_requests(now))
+            connections.liveness.record_requests(now, byte_count)
+            deadline = dispatcher.get_deadline(now)
+        poll_time = connections.poll(now, dispatcher.is_stalled(now), dispatcher.is_waiting())
+        if stream is not connections.active:
+            dispatcher.handle_stream_loss(now)
+            return now
+        return min(deadline, poll_time)
 
     def _take_events(self, timeout_s: float) -> list[Event]:
         try:
@@ -145,8 +154,11 @@ class Driver:
         stream, previous_stream = event[0], self._connections.active
         match event[1]:
             case ServerFrame() as frame:
+                self._connections.handle_frame(stream)
                 if stream is previous_stream:
                     self._dispatcher.handle_frame(frame, now)
+                elif frame.responses:
+                    self._dispatcher.handle_misdirected_response(now)
             case Topology() as topology:
                 self._connections.handle_topology(stream, topology, now)
                 self._state_waiters.wake_ready()

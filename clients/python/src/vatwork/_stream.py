@@ -38,6 +38,8 @@ class Stream:
         self, config: ClientConfig, address: str, deliver_event: Callable[[StreamEvent], None]
     ) -> None:
         self.address = address
+        self.node = 0
+        """The node that has answered at `address`."""
         self._deliver_event = deliver_event
         self._frames: SimpleQueue[ClientFrame | None] = SimpleQueue()
         self._metadata = (("authorization", f"Bearer {config.token}"),)
@@ -55,6 +57,9 @@ class Stream:
         self._server_frames = exchange(iter(self._frames.get, None), metadata=self._metadata)
         threading.Thread(target=self._read_frames, name="vatwork-reader", daemon=True).start()
         # The answer has the topology's version, which may have changed meanwhile.
+        self.send_ping()
+
+    def send_ping(self) -> None:
         self._frames.put(ClientFrame())
 
     def refresh_topology(self, now: float) -> None:
@@ -64,16 +69,19 @@ class Stream:
             self._refresh_time = now + MIN_TOPOLOGY_REFRESH_INTERVAL_S
             self._request_topology()
 
-    def send_requests(self, requests: Iterable[Request]) -> None:
-        frame, byte_count = ClientFrame(), 0
+    def send_requests(self, requests: Iterable[Request]) -> int:
+        """Returns their size in bytes."""
+        frame, frame_start, byte_count = ClientFrame(), 0, 0
         for request in requests:
             frame.requests.append(request)
             byte_count += request.ByteSize()
-            if byte_count >= TARGET_FRAME_BYTES or len(frame.requests) == MAX_FRAME_REQUEST_COUNT:
+            is_full = byte_count - frame_start >= TARGET_FRAME_BYTES
+            if is_full or len(frame.requests) == MAX_FRAME_REQUEST_COUNT:
                 self._frames.put(frame)
-                frame, byte_count = ClientFrame(), 0
+                frame, frame_start = ClientFrame(), byte_count
         if frame.requests:
             self._frames.put(frame)
+        return byte_count
 
     def close(self) -> None:
         self._frames.put(None)
@@ -89,6 +97,7 @@ class Stream:
     def _deliver_topology(self, call: "grpc.Future[Topology]") -> None:
         try:
             self._topology = call.result()
+            self.node = self._topology.source_node
             self._deliver_event((self, self._topology))
         except grpc.RpcError as error:
             # A failed refresh is repeated, and the exchange reports a lost connection.

@@ -173,8 +173,13 @@ impl Dispatcher {
         self.queues.values().any(RequestQueue::has_unsaved_commands)
     }
 
-    pub fn set_topology(&mut self, topology: Arc<Topology>) {
+    pub fn set_topology(&mut self, now: Instant, topology: Arc<Topology>) {
         self.routes.topology = topology;
+        self.schedule_standby_check(now);
+    }
+
+    fn schedule_standby_check(&mut self, now: Instant) {
+        self.next_standby_check_at.get_or_insert(now + STANDBY_DELAY);
     }
 
     pub fn submit_requests(&mut self, now: Instant, submissions: impl Iterator<Item = Submission>) {
@@ -187,7 +192,12 @@ impl Dispatcher {
             self.next_serial_number += 1;
             self.statistics.unacknowledged_bytes += submission.request.estimate_size();
             self.queue_keys.insert(self.next_serial_number, key);
-            let queue = self.queues.entry(key).or_insert_with(|| RequestQueue::new(now));
+            let queue = self.queues.entry(key).or_insert_with(|| {
+                if self.routes.record_use(key.0) {
+                    self.next_standby_check_at.get_or_insert(now + STANDBY_DELAY);
+                }
+                RequestQueue::new(now)
+            });
             queue.push_request(now, self.next_serial_number, submission);
             self.mark_ready(key);
         }
@@ -228,6 +238,7 @@ impl Dispatcher {
 
     fn handle_route_update(&mut self, now: Instant, node: NodeId, update: RouteUpdate) {
         let RouteUpdate { shard, leader, is_reset } = update;
+        let is_new_leader = leader == Some(node) && self.routes.set_leader(shard, node) != leader;
         let queues = self
             .queues
             .range_mut((shard, QueueKind::Sessionless)..)
@@ -240,6 +251,10 @@ impl Dispatcher {
                     self.routes.avoid_node(shard, node);
                 }
             }
+            // The back-off concerned the route to the previous leader.
+            if is_new_leader && queue.node != Some(node) {
+                queue.resume_at = queue.resume_at.min(now);
+            }
             self.ready_queues.push(*key);
         }
         if let Some(leader) = leader {
@@ -250,14 +265,15 @@ impl Dispatcher {
     pub fn handle_disconnected(&mut self, now: Instant, node: NodeId, error: Error) {
         self.statistics.reconnect_count +=
             u64::from(self.connections.handle_disconnected(now, node));
-        self.next_standby_check_at.get_or_insert(now + STANDBY_DELAY);
+        self.schedule_standby_check(now);
         for (key, queue) in &mut self.queues {
             if queue.node.take_if(|queue_node| *queue_node == node).is_some() {
                 queue.reset_route();
             }
             self.ready_queues.push(*key);
         }
-        if self.connections.iter_connected_nodes().next().is_none() {
+        let is_connected = self.connections.iter_connected_nodes().next().is_some();
+        if !is_connected {
             self.connections.actions.push(Action::RefreshTopology);
         }
         if matches!(error, Error::Unreachable(_)) {
@@ -268,7 +284,9 @@ impl Dispatcher {
             self.revocation_error = Some(error.clone());
         }
         self.refusal_times.entry(node).or_insert(now);
-        if self.refusal_times.values().any(|start_time| now >= *start_time + REFUSAL_TIMEOUT) {
+        if !is_connected
+            && self.refusal_times.values().any(|start_time| now >= *start_time + REFUSAL_TIMEOUT)
+        {
             let error = self.revocation_error.clone().unwrap_or(error);
             mem::take(&mut self.queues).into_values().for_each(|queue| queue.fail_requests(&error));
             self.queue_keys.clear();

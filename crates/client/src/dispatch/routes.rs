@@ -14,6 +14,8 @@ struct Route {
     leader: Option<NodeId>,
     /// The last node through which requests made no progress. Fallbacks start after it.
     failed_node: Option<NodeId>,
+    /// False if only a node's hint has created the route.
+    is_used: bool,
 }
 
 pub(super) struct Routes {
@@ -32,11 +34,18 @@ impl Routes {
         self.routes.entry(shard).or_insert_with(|| Route {
             leader: self.topology.shards.get(&shard).and_then(|route| route.leader),
             failed_node: None,
+            is_used: false,
         })
     }
 
-    pub fn set_leader(&mut self, shard: ShardId, leader: NodeId) {
-        self.get_route(shard).leader = Some(leader);
+    /// Returns whether this is the first use.
+    pub fn record_use(&mut self, shard: ShardId) -> bool {
+        !std::mem::replace(&mut self.get_route(shard).is_used, true)
+    }
+
+    /// Returns the previous leader.
+    pub fn set_leader(&mut self, shard: ShardId, leader: NodeId) -> Option<NodeId> {
+        self.get_route(shard).leader.replace(leader)
     }
 
     /// Prefers other nodes than `node` until it is reported as the leader again.
@@ -46,12 +55,31 @@ impl Routes {
         route.failed_node = Some(node);
     }
 
-    /// Keeps a connection to some node, which announces changes of the nodes. Returns whether there is one.
+    /// Connects to each replica of the used shards, because a new leader announces itself to its
+    /// connections. Returns whether none is missing. See `journal/design/standby-connections.md`.
     pub fn request_standby_connections(
         &mut self,
         now: Instant,
         connections: &mut Connections,
     ) -> bool {
+        let mut is_complete = self.request_any_connection(now, connections);
+        // Every client uses the control group, and no call's latency depends on it.
+        let shards = self
+            .routes
+            .iter()
+            .filter(|(shard, route)| route.is_used && **shard != ShardId::CONTROL);
+        for route in shards.filter_map(|(shard, _)| self.topology.shards.get(shard)) {
+            for node in route.replicas.iter().filter(|node| self.topology.nodes.contains_key(node))
+            {
+                is_complete &=
+                    matches!(connections.request_connection(now, *node), Availability::Connected);
+            }
+        }
+        is_complete
+    }
+
+    /// Any node announces changes of the nodes. Returns whether one is connected.
+    fn request_any_connection(&mut self, now: Instant, connections: &mut Connections) -> bool {
         if connections.iter_connected_nodes().next().is_some() {
             return true;
         }
@@ -73,7 +101,7 @@ impl Routes {
         shard: ShardId,
         connections: &mut Connections,
     ) -> Option<NodeId> {
-        let Route { leader, failed_node } = *self.get_route(shard);
+        let Route { leader, failed_node, .. } = *self.get_route(shard);
         let topology = &*self.topology;
         let replicas = topology.shards.get(&shard).into_iter().flat_map(|route| &route.replicas);
         let candidates = leader.into_iter().chain(rotate_nodes(replicas.copied(), failed_node));

@@ -135,6 +135,15 @@ impl Simulation {
         }
     }
 
+    /// `leader` tells the client, if it is connected, that it has been elected.
+    pub fn announce_leader(&mut self, leader: NodeId) {
+        if self.connections.contains_key(&leader) {
+            let hint = RouteUpdate { shard: SESSION.shard, leader: Some(leader), is_reset: false };
+            let frame = ServerFrame { route_updates: vec![hint], ..Default::default() };
+            self.dispatcher.handle_frame(self.now, leader, frame);
+        }
+    }
+
     pub fn run_for_milliseconds(&mut self, count: u64) {
         for _ in 0..count {
             for action in self.dispatcher.poll_actions(self.now) {

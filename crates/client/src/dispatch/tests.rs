@@ -113,6 +113,47 @@ fn silent_connection_is_replaced_within_one_second() {
 }
 
 #[test]
+fn calls_reach_the_successor_of_a_silent_leader_as_soon_as_it_is_elected() {
+    for successor in &NODES[1..] {
+        let mut simulation = start_simulation();
+        simulation.run_for_milliseconds(3000);
+        assert_eq!(simulation.dispatcher.get_next_deadline(), None);
+        simulation.silent_nodes.insert(NODES[0]);
+        simulation.submit_calls(3);
+        simulation.run_for_milliseconds(110);
+        simulation.announce_leader(*successor);
+        simulation.run_for_milliseconds(1);
+        assert_each_call_ran_once_in_order(&simulation);
+    }
+}
+
+#[test]
+fn election_ends_the_back_off_after_route_resets() {
+    let mut simulation = start_simulation();
+    simulation.run_for_milliseconds(3000);
+    simulation.isolated_nodes.extend(NODES);
+    simulation.submit_calls(1);
+    for _ in 0..1000 {
+        simulation.reset_route(Some(NODES[0]));
+        simulation.run_for_milliseconds(1);
+    }
+    simulation.isolated_nodes.clear();
+    simulation.announce_leader(NODES[1]);
+    simulation.run_for_milliseconds(1);
+    assert_each_call_ran_once_in_order(&simulation);
+}
+
+#[test]
+fn replica_that_refuses_the_token_does_not_fail_a_connected_client() {
+    let mut simulation = start_simulation();
+    simulation.is_token_revoked = true;
+    simulation.run_for_milliseconds(10_000);
+    simulation.submit_calls(1);
+    simulation.run_for_milliseconds(5);
+    assert_each_call_ran_once_in_order(&simulation);
+}
+
+#[test]
 fn node_that_answers_pings_but_no_requests_is_avoided() {
     let mut simulation = start_simulation();
     simulation.isolated_nodes.insert(NODES[0]);
