@@ -7,8 +7,11 @@
 
 **Cause.** The delivery that passes a resolver on sets its `has_prior_effects`. Release 0.3 stored no such bit, so its resolvers read as unflagged.
 
-**Fix.** The stored form was inverted. The four roles of a call that 0.3 wrote now mean "may have had effects", and four new ones mean "had none". So no row is converted, and a flagged
-resolver is 4 bytes shorter than with the high bit that this replaced.
+**Fix.** The four roles of a call that 0.3 wrote now mean "untracked", and four new ones mean "had no effects". So no row is converted. An untracked call's rejection keeps its reason,
+and gains the cause that makes its outcome unknown.
+
+A first fix treated such a call like one with known effects, whose reason becomes `Failed`. The audit's upgrades from 0.2 and 0.3 failed: direct calls that were pending at the switch
+no longer read as `Trapped` or `Abandoned`, on which callers act.
 
 The first idea was a conversion that flags each forwarded resolver in the queues, the channels and the followers. It would rewrite the large tables, and miss a tail call to the
 component itself, whose role stays `Call`.

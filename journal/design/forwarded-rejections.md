@@ -15,7 +15,7 @@ A delivery that does more than pass on its result flags the resolvers that it se
 | Question | Choice | Other options |
 |---|---|---|
 | Where is the flag? | In the resolver, which travels with the call. | In the promise's record: that needs an item to its shard, which the rejection can overtake. |
-| Its encoding | Four stored roles for calls without effects, and no conversion. | A high bit of `wait_count` came first, but [misread the resolvers of 0.3](../bugs/tail-call-of-release-0-3.md). A new field would rewrite every queue and reference table. |
+| Its encoding | A high bit of the stored `wait_count`, and four stored roles for calls without effects. No conversion. | The bit alone [misread the resolvers of 0.3](../bugs/tail-call-of-release-0-3.md). A new field would rewrite every queue and reference table. |
 | Which cause? | `InvalidResult`, with a text of its own. | A deployed module knows four unknown reasons, and cannot decode a fifth. `Upgraded` causes retries, and `Terminated` and `ResolverDropped` read as the callee's end. |
 | Does the reason stay? | An application error does, since the method declares its type. Any other becomes a cause. | A kept `NoSuchMethod` or `Revoked` still says "not delivered" to code that matches on it. |
 | Is `Upgraded` wrapped? | No: its outcome is unknown already, and only an idempotent method is retried. | Wrapping it would end the retries of every idempotent method that writes. |

@@ -100,9 +100,7 @@ pub struct Resolver {
     pub wait_count: u32,
     /// Only the watchers of its creating delivery can get the outcome; see [`crate::ordering::exits`].
     pub is_private: bool,
-    /// A delivery of the call may have committed effects, and then passed this resolver on; see
-    /// [`crate::delivery::forwarded_rejections`].
-    pub has_prior_effects: bool,
+    pub prior_effects: PriorEffects,
 }
 
 /// The encoding of a [`Resolver`]. Format version 3 had no flags.
@@ -116,7 +114,8 @@ struct StoredResolver {
 
 const MAX_STORED_WAIT_COUNT: u32 = (1 << 28) - 1;
 const PRIVATE_FLAG: u32 = 1 << 30;
-/// The stored roles of a call with prior effects and without. Format version 3 did not track effects, and stored the first.
+const PRIOR_EFFECTS_FLAG: u32 = 1 << 31;
+/// Each role of a call, and how it is stored with [`PriorEffects::None`].
 const STORED_CALL_ROLES: [(ResolverRole, ResolverRole); 4] = [
     (ResolverRole::Call, ResolverRole::CallWithoutEffects),
     (ResolverRole::ForwardedCall, ResolverRole::ForwardedCallWithoutEffects),
@@ -126,11 +125,12 @@ const STORED_CALL_ROLES: [(ResolverRole, ResolverRole); 4] = [
 
 impl From<Resolver> for StoredResolver {
     fn from(resolver: Resolver) -> Self {
-        let Resolver { promise, creator, role, wait_count, is_private, has_prior_effects } =
-            resolver;
-        let roles = STORED_CALL_ROLES.iter().find(|roles| roles.0 == role && !has_prior_effects);
-        let role = roles.map_or(role, |roles| roles.1);
-        let flags = PRIVATE_FLAG * u32::from(is_private);
+        let Resolver { promise, creator, role, wait_count, is_private, prior_effects } = resolver;
+        let roles = STORED_CALL_ROLES.iter().find(|roles| roles.0 == role);
+        let role =
+            roles.filter(|_| prior_effects == PriorEffects::None).map_or(role, |roles| roles.1);
+        let flags = (PRIVATE_FLAG * u32::from(is_private))
+            | (PRIOR_EFFECTS_FLAG * u32::from(prior_effects == PriorEffects::Committed));
         let wait_count_and_flags = wait_count.min(MAX_STORED_WAIT_COUNT) | flags;
         Self { promise, creator, role, wait_count_and_flags }
     }
@@ -141,11 +141,27 @@ impl From<StoredResolver> for Resolver {
         let StoredResolver { promise, creator, role, wait_count_and_flags } = stored;
         let wait_count = wait_count_and_flags & MAX_STORED_WAIT_COUNT;
         let is_private = wait_count_and_flags & PRIVATE_FLAG != 0;
-        let has_prior_effects = STORED_CALL_ROLES.iter().any(|roles| roles.0 == role);
+        let prior_effects = if wait_count_and_flags & PRIOR_EFFECTS_FLAG != 0 {
+            PriorEffects::Committed
+        } else if STORED_CALL_ROLES.iter().any(|roles| roles.0 == role) {
+            PriorEffects::Untracked
+        } else {
+            PriorEffects::None
+        };
         let role =
             STORED_CALL_ROLES.iter().find(|roles| roles.1 == role).map_or(role, |roles| roles.0);
-        Self { promise, creator, role, wait_count, is_private, has_prior_effects }
+        Self { promise, creator, role, wait_count, is_private, prior_effects }
     }
+}
+
+/// Whether a delivery of a call has committed effects, and then passed its resolver on; see
+/// [`crate::delivery::forwarded_rejections`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum PriorEffects {
+    None,
+    /// The call was made under format version 3 or earlier.
+    Untracked,
+    Committed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -178,7 +194,14 @@ pub enum ResolverRole {
 
 impl Resolver {
     pub fn new(promise: PromiseId, creator: HolderId, role: ResolverRole) -> Self {
-        Self { promise, creator, role, wait_count: 0, is_private: false, has_prior_effects: false }
+        Self {
+            promise,
+            creator,
+            role,
+            wait_count: 0,
+            is_private: false,
+            prior_effects: PriorEffects::None,
+        }
     }
 
     pub fn get_creator(self) -> Sender {

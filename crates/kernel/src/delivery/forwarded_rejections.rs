@@ -13,7 +13,7 @@ use vatwork_abi::{INVALID_RESULT_PREFIX, Reason, Rejection, truncate_causes};
 use super::routing::{create_failure, wrap_rejection};
 use crate::{
     Kernel,
-    identity::{Identity, PromiseId, Resolver, ResolverRole},
+    identity::{Identity, PriorEffects, PromiseId, Resolver, ResolverRole},
     storage::schema::PromiseKey,
 };
 
@@ -31,6 +31,10 @@ fn add_prior_effects(mut rejection: Rejection<Identity>) -> Rejection<Identity> 
     if !matches!(rejection.reason, Reason::Failed { .. }) {
         rejection = wrap_rejection("a call that the result depended on was rejected", rejection);
     }
+    mark_outcome_unknown(rejection)
+}
+
+fn mark_outcome_unknown(mut rejection: Rejection<Identity>) -> Rejection<Identity> {
     rejection.causes.push(create_prior_effects_cause());
     truncate_causes(&mut rejection.causes);
     rejection
@@ -69,10 +73,13 @@ impl Kernel {
                 "a component that the result depended on terminated",
                 rejection.clone(),
             ),
-            _ if resolver.has_prior_effects && !rejection.is_outcome_unknown() => {
-                add_prior_effects(rejection.clone())
-            }
-            _ => return rejection,
+            _ if rejection.is_outcome_unknown() => return rejection,
+            _ => match resolver.prior_effects {
+                PriorEffects::None => return rejection,
+                // Nearly all of these are direct calls, whose callers act on the reason.
+                PriorEffects::Untracked => mark_outcome_unknown(rejection.clone()),
+                PriorEffects::Committed => add_prior_effects(rejection.clone()),
+            },
         };
         // Excess causes were dropped.
         self.retain_identities(qualified.iter_slots());

@@ -3,7 +3,7 @@
 use vatwork_abi::RETRY_HANDLER;
 
 use super::{Changes, Effect, Transaction, get_schema_name};
-use crate::identity::{Identity, PromiseId, Resolver};
+use crate::identity::{Identity, PriorEffects, PromiseId, Resolver};
 
 impl Transaction {
     /// Call this once the guest has finished: it writes its object last.
@@ -15,7 +15,9 @@ impl Transaction {
         let mut effects = std::mem::take(&mut self.changes.effects);
         let mark_resolver = |resolver: &mut Resolver| {
             // An explicit promise is not the result of a call that this delivery belongs to.
-            resolver.has_prior_effects |= has_effects && !resolver.is_explicit();
+            if has_effects && !resolver.is_explicit() {
+                resolver.prior_effects = PriorEffects::Committed;
+            }
         };
         for effect in effects.iter_mut().filter(|effect| self.changes.is_delegation(effect)) {
             match effect {
