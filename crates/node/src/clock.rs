@@ -1,9 +1,13 @@
 //! The clock that all threads of a node share.
 
 use std::{
+    cell::Cell,
     fs::File,
     io::{BufRead, BufReader},
-    sync::LazyLock,
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant, SystemTime},
 };
 
@@ -18,6 +22,19 @@ pub(crate) fn read_slice_clock() -> u64 {
 
 pub(crate) fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
+pub(crate) fn read_process_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
+}
+
+/// The CPU time of the threads that have run the event loop, each as of its latest call.
+pub(crate) fn read_event_loop_cpu_time() -> Duration {
+    static TOTAL_NS: AtomicU64 = AtomicU64::new(0);
+    thread_local!(static COUNTED_TIME: Cell<Duration> = Cell::default());
+    let cpu_time = read_thread_cpu_time();
+    let added_ns = (cpu_time - COUNTED_TIME.replace(cpu_time)).as_nanos() as u64;
+    Duration::from_nanos(TOTAL_NS.fetch_add(added_ns, Relaxed) + added_ns)
 }
 
 /// The time that the machine's cores have been idle, together. `None` without Linux's `/proc`.

@@ -1,22 +1,23 @@
 //! Opens the store and starts the host and its worker threads on it.
 
-use std::{rc::Rc, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use vatwork_engine::{CodeCache, CompileMode, ModuleCache, WasmtimeEngine};
-use vatwork_host::{BuildFormats, Host, HostConfig, MachineProbes, StartError};
+use vatwork_engine::{CodeCache, CompileMode, ModuleCache};
+use vatwork_host::{BuildFormats, HostConfig, MachineProbes, StartError};
 use vatwork_replication::OpenError;
 use vatwork_storage::rocks::StateOptions;
 
 use crate::{
     ClusterFile, NodeConfig, SeedList,
-    clock::{Clock, read_idle_time, read_slice_clock, read_thread_cpu_time},
+    clock::{read_event_loop_cpu_time, read_idle_time, read_slice_clock, read_thread_cpu_time},
     markers::Markers,
     peer::read_packet_cost,
     store::{Store, StorePart, check_old_modules},
     threads::{
-        event::{Event, EventSender},
-        worker::{WorkerThread, read_worker_cpu_time},
+        event::Event,
+        movable_host::MovableHost,
+        worker::{WorkerContext, WorkerThread, read_worker_cpu_time},
     },
 };
 
@@ -26,11 +27,9 @@ pub(crate) fn start_host(
     (learned_seeds, markers): (&SeedList, &Markers),
     formats: BuildFormats,
     code_cache: Arc<CodeCache>,
-    clock: Clock,
-    events: &EventSender,
-) -> Result<(Host, Vec<WorkerThread>, Store)> {
+    context: &WorkerContext,
+) -> Result<(MovableHost, Vec<WorkerThread>, Store)> {
     let modules = ModuleCache::new(CompileMode::Background).with_code_cache(code_cache);
-    let engine = Rc::new(WasmtimeEngine::new(modules.clone()));
     if !config.suspend_old_modules {
         check_old_modules(&config.data_dir, get_state_options(config))?;
     }
@@ -50,9 +49,11 @@ pub(crate) fn start_host(
             is_disk_copied: markers.is_disk_copied,
             ..build_host_config(config, cluster, &store)
         };
-        let events = events.clone();
-        let stores = store.create_handles(move || events.send(Event::LogSynced));
-        match Host::new(host_config.clone(), stores, engine.clone(), clock.read_time()) {
+        let events = context.events.clone();
+        let stores = store.create_handles(move || events.send(Event::Wakeup));
+        let loop_config =
+            HostConfig { read_thread_cpu_time: read_event_loop_cpu_time, ..host_config.clone() };
+        match MovableHost::new(loop_config, stores, modules.clone(), context.clock.read_time()) {
             Ok(host) => break (host, host_config, store),
             Err(error) => {
                 let Some(part) = find_unusable_part(&error) else { return Err(error.into()) };
@@ -62,15 +63,7 @@ pub(crate) fn start_host(
         }
     };
     let start_worker = |index| {
-        WorkerThread::start(
-            index,
-            host_config.clone(),
-            &store,
-            modules.clone(),
-            clock,
-            config.get_slow_step_threshold(),
-            events.clone(),
-        )
+        WorkerThread::start(index, host_config.clone(), &store, modules.clone(), context.clone())
     };
     let workers = (1..host_config.worker_count).map(start_worker).collect::<Result<_, _>>()?;
     Ok((host, workers, store))

@@ -12,7 +12,7 @@ use vatwork_types::status::Installation;
 
 use crate::{
     Address, ClusterFile, Handshake, NodeConfig,
-    clock::Clock,
+    clock::{Clock, read_event_loop_cpu_time},
     code_exchange::{CodeClient, CodeServer},
     host_setup::start_host,
     idle_memory::IdleDetector,
@@ -33,6 +33,8 @@ use crate::{
         event::{Event, EventSender, create_event_queue},
         event_loop::EventLoop,
         gateway::GatewayThread,
+        shared_loop::{LoopDriver, SharedLoop},
+        worker::WorkerContext,
     },
     tls::{TlsConfigs, load_recovery_token},
 };
@@ -65,10 +67,21 @@ fn run_until_stopped(
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()?;
-    let event_loop = runtime.block_on(serve_node(config, cluster, tls, formats));
+    let (event_loop, shared_loop, gateway_threads) =
+        match runtime.block_on(start_node(config, cluster, tls, formats)) {
+            Ok(started) => started,
+            Err(error) => {
+                runtime.shutdown_background();
+                return Err(error);
+            }
+        };
+    let LoopDriver { runtime, mut event_loop } =
+        *shared_loop.run_on_main_thread(Box::new(LoopDriver { runtime, event_loop }));
+    let result = runtime.block_on(event_loop.close_connections());
     // The sockets close first, so that peers and clients do not wait while the store is flushed.
+    drop(gateway_threads);
     runtime.shutdown_background();
-    let event_loop = event_loop?;
+    result?;
     let has_repair_started = event_loop.host.has_repair_started();
     // The running store still has what its files may lack, so this is the time to copy it.
     if has_repair_started || event_loop.host.needs_lossless_repair() {
@@ -87,13 +100,13 @@ fn run_until_stopped(
     Ok(())
 }
 
-/// Returns the ended event loop, which still owns the store.
-async fn serve_node(
+/// Starts every other thread and the tasks of the sockets.
+async fn start_node(
     config: &NodeConfig,
     cluster: &ClusterFile,
     tls: TlsConfigs,
     formats: BuildFormats,
-) -> Result<EventLoop> {
+) -> Result<(EventLoop, Arc<SharedLoop>, Vec<GatewayThread>)> {
     vatwork_engine::check_address_space(config.worker_count.get().into())?;
     let node = config.get_node();
     let (sender, events) = create_event_queue();
@@ -114,14 +127,19 @@ async fn serve_node(
     let code_server = CodeServer::new(code_cache.clone(), code_client.clone());
     let learned_seeds = LearnedSeeds::load(config, cluster)?;
     let markers = Markers::load(&config.data_dir)?;
+    let context = WorkerContext {
+        clock,
+        slow_step_threshold: config.get_slow_step_threshold(),
+        events: sender.clone(),
+        shared_loop: Arc::new(SharedLoop::new(sender.clone())),
+    };
     let (host, workers, store) = start_host(
         config,
         cluster,
         (learned_seeds.get_seeds(), &markers),
         formats,
         code_cache.clone(),
-        clock,
-        &sender,
+        &context,
     )?;
     let (scrub_rate, events_sender) =
         (u64::from(config.scrub_mib_per_s.get()) << 20, sender.clone());
@@ -139,7 +157,10 @@ async fn serve_node(
         version: env!("CARGO_PKG_VERSION").to_owned(),
         certificate_expiry_unix_s: tls.expiry.as_secs(),
     };
-    let mut event_loop = EventLoop {
+    let gateway_threads: Vec<_> =
+        (0..config.gateway_thread_count).map(GatewayThread::start).collect::<Result<_, _>>()?;
+    let runtimes: Vec<_> = gateway_threads.iter().map(|thread| thread.runtime.clone()).collect();
+    let event_loop = EventLoop {
         host,
         workers,
         scrubber,
@@ -147,34 +168,31 @@ async fn serve_node(
         links,
         code_client,
         gateway: gateway.clone(),
+        gateway_runtimes: runtimes.clone(),
         events,
-        slow_steps: SlowStepLog::new(config.get_slow_step_threshold()),
+        slow_steps: SlowStepLog::new(context.slow_step_threshold, read_event_loop_cpu_time),
         idle_detector: IdleDetector::default(),
         clock,
         installation,
         learned_seeds,
         markers,
+        progress: Default::default(),
     };
     let ca_certificate = vatwork_api::read_text_file(&config.ca_certificate_file)?;
     let dashboard =
         vatwork_dashboard::build_routes(config.client_address.to_string(), ca_certificate);
     let routes = build_monitoring_routes(sender.clone()).merge(dashboard);
-    let gateway_threads: Vec<_> =
-        (0..config.gateway_thread_count).map(GatewayThread::start).collect::<Result<_, _>>()?;
-    let runtimes = gateway_threads.iter().map(|thread| thread.runtime.clone()).collect();
-    let (server, limits) = (gateway.clone(), compute_connection_limits());
-    let gateway_task = tokio::spawn(async move {
-        server.serve(client_listener, tls.inbound_client, routes, runtimes, limits).await
+    let (server, limits, events) = (gateway.clone(), compute_connection_limits(), sender.clone());
+    tokio::spawn(async move {
+        let result = server.serve(client_listener, tls.inbound_client, routes, runtimes, limits);
+        if let Err(error) = result.await.context("the client listener failed") {
+            events.send(Event::Failed(error));
+        }
     });
     tokio::spawn(stop_on_signal(stop_signal, gateway.clone(), sender));
     let NodeConfig { peer_address, client_address, worker_count, .. } = config;
     tracing::info!(%node, cluster_id = %cluster.cluster_id, %peer_address, %client_address, worker_count, "node started");
-    tokio::select! {
-        result = event_loop.run_until_shutdown(&gateway_threads) => result?,
-        result = gateway_task => result?.context("the client listener failed")?,
-    }
-    gateway.close_connections().await;
-    Ok(event_loop)
+    Ok((event_loop, context.shared_loop, gateway_threads))
 }
 
 async fn stop_on_signal(stop_signal: oneshot::Receiver<()>, gateway: Gateway, events: EventSender) {

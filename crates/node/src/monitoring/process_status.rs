@@ -1,15 +1,13 @@
 //! Measures the resources that the process uses.
 
-use rustix::time::{ClockId, clock_gettime};
 use vatwork_storage::segmented_log::LogStatistics;
 use vatwork_types::status::{ProcessCounters, ProcessGauges, ProcessStatus};
 
-use crate::peer::PeerLinks;
+use crate::{clock::read_process_cpu_time, peer::PeerLinks};
 
 pub(crate) fn collect_process_status(log: LogStatistics, links: &PeerLinks) -> ProcessStatus {
-    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     let counters = ProcessCounters {
-        cpu_us: (cpu_time.tv_sec * 1_000_000 + cpu_time.tv_nsec / 1_000) as u64,
+        cpu_us: read_process_cpu_time().as_micros() as u64,
         fsync_count: log.sync_count,
         log_bytes: log.written_bytes,
         log_write_us: log.write_duration.as_micros() as u64,

@@ -4,8 +4,6 @@ use std::time::{Duration, Instant};
 
 use vatwork_storage::segmented_log::LogStatistics;
 
-use crate::clock::read_thread_cpu_time;
-
 /// Reading the CPU clock is a system call, so it happens at most this often per threshold. A record's
 /// `cpu_us` can therefore include that fraction of the threshold from earlier steps.
 const CPU_READINGS_PER_THRESHOLD: u32 = 16;
@@ -13,25 +11,28 @@ const CPU_READINGS_PER_THRESHOLD: u32 = 16;
 /// Each record takes at least the threshold to cause, which bounds their rate.
 pub(crate) struct SlowStepLog {
     threshold: Duration,
+    read_cpu_time: fn() -> Duration,
     cpu_time: Duration,
+    previous_end: Instant,
     cpu_reading_time: Instant,
     log_statistics: LogStatistics,
 }
 
 /// The instants of one iteration of a loop that runs shards.
 pub(crate) struct StepTimes {
-    /// When the oldest input was queued or the deadline passed, but not before the previous end.
+    /// When the oldest input was queued or the deadline passed.
     pub due: Instant,
     pub start: Instant,
     pub inputs_end: Instant,
 }
 
 impl SlowStepLog {
-    /// Only the calling thread may use the result.
-    pub(crate) fn new(threshold: Duration) -> Self {
+    pub(crate) fn new(threshold: Duration, read_cpu_time: fn() -> Duration) -> Self {
         Self {
             threshold,
-            cpu_time: read_thread_cpu_time(),
+            read_cpu_time,
+            cpu_time: read_cpu_time(),
+            previous_end: Instant::now(),
             cpu_reading_time: Instant::now(),
             log_statistics: LogStatistics::default(),
         }
@@ -39,14 +40,15 @@ impl SlowStepLog {
 
     pub(crate) fn finish_step(&mut self, times: StepTimes) {
         let end = Instant::now();
+        let due = times.due.max(std::mem::replace(&mut self.previous_end, end));
         if end - self.cpu_reading_time < self.threshold / CPU_READINGS_PER_THRESHOLD {
             return;
         }
         self.cpu_reading_time = end;
-        let previous_cpu_time = std::mem::replace(&mut self.cpu_time, read_thread_cpu_time());
-        if end - times.due >= self.threshold {
+        let previous_cpu_time = std::mem::replace(&mut self.cpu_time, (self.read_cpu_time)());
+        if end - due >= self.threshold {
             tracing::warn!(
-                start_delay_us = times.start.duration_since(times.due).as_micros() as u64,
+                start_delay_us = times.start.duration_since(due).as_micros() as u64,
                 inputs_us = times.inputs_end.duration_since(times.start).as_micros() as u64,
                 turn_us = end.duration_since(times.inputs_end).as_micros() as u64,
                 cpu_us = (self.cpu_time - previous_cpu_time).as_micros() as u64,

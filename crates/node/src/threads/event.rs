@@ -20,12 +20,15 @@ pub(crate) enum Event {
     Link(LinkEvent),
     Requests(RequestBatch),
     WorkerOutputs(Vec<WorkerOutput>),
-    LogSynced,
+    /// Causes a turn.
+    Wakeup,
     StatusRequested(oneshot::Sender<NodeStatus>),
     DiskMeasured(vatwork_types::DiskSpace),
     /// The argument of `Host::set_store_damage`.
     StoreDamage(Option<BTreeSet<ShardId>>),
     ShutdownRequested,
+    /// The process must exit with this error.
+    Failed(anyhow::Error),
 }
 
 /// An event and when it was queued.

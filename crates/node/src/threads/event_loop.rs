@@ -1,19 +1,22 @@
-//! Drives the host on the thread that also runs the peers' sockets.
+//! Drives the host and the peers' sockets, on [one thread at a time](super::shared_loop).
 //!
 //! Each iteration gives the host all inputs that are ready, runs one turn, and queues the outputs.
 //! Batches therefore grow with load, and nothing waits for a batching timer.
 
 use std::{
+    future::poll_fn,
+    mem,
     sync::Arc,
+    task::Poll,
     time::{Duration, Instant},
 };
 
-use tokio::{sync::mpsc::UnboundedReceiver, task::yield_now, time};
+use tokio::{runtime::Handle, sync::mpsc::UnboundedReceiver, task::yield_now, time};
 use vatwork_allocator::flush_thread_cache;
 use vatwork_gateway::Gateway;
-use vatwork_host::{Host, OutdatedBuild, Outputs};
+use vatwork_host::Outputs;
 use vatwork_types::{
-    Now,
+    MonotonicTime, Now,
     status::{Installation, NodeStatus},
 };
 
@@ -31,7 +34,8 @@ use crate::{
     store::{Scrubber, Store},
     threads::{
         event::{Event, QueuedEvent},
-        gateway::GatewayThread,
+        inbox::{Inbox, WorkerEvent},
+        movable_host::MovableHost,
         worker::WorkerThread,
     },
 };
@@ -41,13 +45,14 @@ const FLUSH_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Fields are dropped in order: the store closes after all of its users.
 pub(crate) struct EventLoop {
-    pub host: Host,
+    pub host: MovableHost,
     pub workers: Vec<WorkerThread>,
     pub scrubber: Scrubber,
     pub store: Store,
     pub links: PeerLinks,
     pub code_client: Arc<CodeClient>,
     pub gateway: Gateway,
+    pub gateway_runtimes: Vec<Handle>,
     pub events: UnboundedReceiver<QueuedEvent>,
     pub slow_steps: SlowStepLog,
     pub idle_detector: IdleDetector,
@@ -55,34 +60,68 @@ pub(crate) struct EventLoop {
     pub installation: Installation,
     pub learned_seeds: LearnedSeeds,
     pub markers: Markers,
+    pub progress: LoopProgress,
+}
+
+/// What one iteration leaves for the next.
+#[derive(Default)]
+pub(crate) struct LoopProgress {
+    ready_events: Vec<QueuedEvent>,
+    /// The tasks of the sockets have yet to write the latest turn's packets or responses.
+    has_unwritten_outputs: bool,
+    /// The index in `workers` of one that the latest turn gave inputs.
+    woken_worker: Option<usize>,
+    failure: Option<anyhow::Error>,
 }
 
 impl EventLoop {
-    /// Returns after a shutdown request or this node's removal, once leadership has been handed over.
-    pub(crate) async fn run_until_shutdown(
-        &mut self,
-        gateway_threads: &[GatewayThread],
-    ) -> Result<(), OutdatedBuild> {
-        let mut ready_events = Vec::new();
-        while !self.host.is_handed_over() {
-            let due = self.receive_events(&mut ready_events).await;
-            let (start, now) = (Instant::now(), self.clock.read_time());
-            ready_events.drain(..).for_each(|(_, event)| self.handle_event(now, event));
-            let inputs_end = Instant::now();
-            let outputs = self.host.run_turn(|| self.clock.read_time());
-            self.dispatch_outputs(outputs)?;
-            self.slow_steps.finish_step(StepTimes { due, start, inputs_end });
-            let log_statistics = self.store.log.get_statistics();
-            self.slow_steps.check_log_syncs(log_statistics);
-            if self.idle_detector.should_release_memory(now.monotonic, log_statistics.written_bytes)
-            {
-                self.release_memory(now, gateway_threads);
-            }
+    /// True after a failure, and once leadership has been handed over after a shutdown request or this
+    /// node's removal.
+    pub(crate) fn is_finished(&self) -> bool {
+        self.progress.failure.is_some() || self.host.is_handed_over()
+    }
+
+    pub(crate) async fn run_until(&mut self, mut should_return: impl FnMut() -> bool) {
+        while !self.is_finished() && !should_return() {
+            self.wait_for_events(None, None).await;
+            self.run_due_turn();
         }
+    }
+
+    /// Runs on the thread of the worker that has `inbox` and `deadline`, until some worker has work.
+    /// If that is only another one, returns its index.
+    pub(crate) async fn run_until_work(
+        &mut self,
+        inbox: &Inbox,
+        deadline: Option<MonotonicTime>,
+        should_return: impl Fn() -> bool,
+    ) -> Option<usize> {
+        // The worker's outputs are sent before the sockets are read.
+        self.run_due_turn();
+        let mut successor = None;
+        while successor.is_none() && !self.is_finished() && !should_return() {
+            self.wait_for_events(Some(inbox), deadline).await;
+            self.run_due_turn();
+            let is_due = |deadline| self.clock.get_remaining_time(deadline).is_zero();
+            if inbox.has_events() || deadline.is_some_and(is_due) {
+                break;
+            }
+            successor = self.progress.woken_worker;
+        }
+        if mem::take(&mut self.progress.has_unwritten_outputs) {
+            yield_now().await;
+        }
+        successor
+    }
+
+    /// Lets the last packets and responses leave. Call this once the event loop has finished.
+    pub(crate) async fn close_connections(&mut self) -> anyhow::Result<()> {
+        self.progress.failure.take().map_or(Ok(()), Err)?;
         if time::timeout(FLUSH_TIMEOUT, self.links.close_all_links()).await.is_err() {
             tracing::debug!(timeout = ?FLUSH_TIMEOUT, "some packets were not sent before the exit");
         }
         yield_now().await;
+        self.gateway.close_connections().await;
         Ok(())
     }
 
@@ -91,33 +130,61 @@ impl EventLoop {
         self.store
     }
 
-    fn release_memory(&mut self, now: Now, gateway_threads: &[GatewayThread]) {
+    fn release_memory(&mut self, now: Now) {
         self.host.release_caches(now);
         self.store.release_caches();
-        self.workers.iter().for_each(WorkerThread::trim_heap);
-        for thread in gateway_threads {
-            thread.runtime.spawn(async { flush_thread_cache() });
+        self.workers.iter().for_each(|worker| worker.send_event(WorkerEvent::TrimHeap));
+        for runtime in &self.gateway_runtimes {
+            runtime.spawn(async { flush_thread_cache() });
         }
         flush_thread_cache();
     }
 
-    /// Lets the socket tasks run, and returns with every ready event, at the host's deadline at
-    /// the latest. Returns the time since which a turn has been due.
-    async fn receive_events(&mut self, ready_events: &mut Vec<QueuedEvent>) -> Instant {
-        let timeout = self.clock.get_remaining_time(self.host.get_next_deadline());
-        let deadline = Instant::now() + timeout;
-        if timeout.is_zero() || !self.events.is_empty() {
+    /// Lets the socket tasks run. Returns once the event loop or `inbox` has an event, and at
+    /// `deadline` or that of the host at the latest.
+    async fn wait_for_events(&mut self, inbox: Option<&Inbox>, deadline: Option<MonotonicTime>) {
+        self.progress.has_unwritten_outputs = false;
+        let deadline = deadline.into_iter().fold(self.host.get_next_deadline(), Ord::min);
+        let timeout = self.clock.get_remaining_time(deadline);
+        if timeout.is_zero() || !self.events.is_empty() || inbox.is_some_and(Inbox::has_events) {
             // The first yield writes the last turn's outputs and polls the sockets. The second
             // runs the readers that this poll woke.
             yield_now().await;
-            yield_now().await;
-        } else {
-            ready_events.extend(time::timeout(timeout, self.events.recv()).await.ok().flatten());
+            return yield_now().await;
         }
-        ready_events.extend(std::iter::from_fn(|| self.events.try_recv().ok()));
-        ready_events
-            .first()
-            .map_or(deadline, |(time, _)| deadline.min(*time).max(deadline - timeout))
+        let next_event = poll_fn(|context| match self.events.poll_recv(context) {
+            Poll::Ready(event) => Poll::Ready(event),
+            Poll::Pending => {
+                inbox.map_or(Poll::Pending, |inbox| inbox.poll_events(context)).map(|()| None)
+            }
+        });
+        self.progress.ready_events.extend(time::timeout(timeout, next_event).await.ok().flatten());
+    }
+
+    /// Runs a turn of the host with every ready event, if there is one or the deadline has passed.
+    fn run_due_turn(&mut self) {
+        self.progress.woken_worker = None;
+        let mut events = mem::take(&mut self.progress.ready_events);
+        events.extend(std::iter::from_fn(|| self.events.try_recv().ok()));
+        let (start, now) = (Instant::now(), self.clock.read_time());
+        let due = events.first().map(|&(time, _)| time).or_else(|| {
+            let deadline = self.host.get_next_deadline();
+            (deadline <= now.monotonic).then(|| start - now.monotonic.duration_since(deadline))
+        });
+        if let Some(due) = due {
+            events.drain(..).for_each(|(_, event)| self.handle_event(now, event));
+            let inputs_end = Instant::now();
+            let outputs = self.host.run_turn(|| self.clock.read_time());
+            self.dispatch_outputs(outputs);
+            self.slow_steps.finish_step(StepTimes { due, start, inputs_end });
+            let log_statistics = self.store.log.get_statistics();
+            self.slow_steps.check_log_syncs(log_statistics);
+            if self.idle_detector.should_release_memory(now.monotonic, log_statistics.written_bytes)
+            {
+                self.release_memory(now);
+            }
+        }
+        self.progress.ready_events = events;
     }
 
     fn handle_event(&mut self, now: Now, event: Event) {
@@ -145,7 +212,8 @@ impl EventLoop {
                     .for_each(|request| self.host.handle_request(now, request));
             }
             Event::WorkerOutputs(outputs) => self.host.handle_worker_outputs(now, outputs),
-            Event::LogSynced => {}
+            Event::Wakeup => {}
+            Event::Failed(error) => self.progress.failure = Some(error),
             Event::DiskMeasured(disk_space) => {
                 let compaction_bytes = self.store.estimate_compaction_bytes();
                 self.host.set_disk_space(disk_space.subtract_available_bytes(compaction_bytes))
@@ -172,7 +240,7 @@ impl EventLoop {
         }
     }
 
-    fn dispatch_outputs(&mut self, outputs: Outputs) -> Result<(), OutdatedBuild> {
+    fn dispatch_outputs(&mut self, outputs: Outputs) {
         let Outputs {
             outdated_build,
             cluster_map,
@@ -182,7 +250,12 @@ impl EventLoop {
             idle_peers,
             worker_inputs,
         } = outputs;
-        outdated_build.map_or(Ok(()), Err)?;
+        if let Some(error) = outdated_build {
+            self.progress.failure = Some(error.into());
+            return;
+        }
+        self.progress.has_unwritten_outputs |=
+            !(packets.is_empty() && responses.is_empty() && route_resets.is_empty());
         if self.markers.is_disk_copied && !self.host.is_disk_copied() {
             self.markers.renew_identity();
         }
@@ -209,8 +282,8 @@ impl EventLoop {
         }
         for (worker_index, inputs) in worker_inputs {
             // Worker 0 is part of the host.
-            self.workers[worker_index - 1].send_inputs(inputs);
+            self.workers[worker_index - 1].send_event(WorkerEvent::Inputs(inputs));
+            self.progress.woken_worker = Some(worker_index - 1);
         }
-        Ok(())
     }
 }

@@ -4,4 +4,7 @@ pub mod disk_monitor;
 pub mod event;
 pub mod event_loop;
 pub mod gateway;
+pub mod inbox;
+pub mod movable_host;
+pub mod shared_loop;
 pub mod worker;

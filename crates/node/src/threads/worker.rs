@@ -1,27 +1,28 @@
-//! An additional thread that runs kernel shards, on a machine with more than two cores.
+//! A thread that runs kernel shards. Between its turns, it may run the [event loop](super::shared_loop).
 
 use std::{
     collections::BTreeMap,
     fs, io,
     path::PathBuf,
     rc::Rc,
-    sync::{
-        Mutex, MutexGuard,
-        mpsc::{self, Receiver, Sender},
-    },
+    sync::{Arc, Mutex, MutexGuard},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
 use vatwork_allocator::flush_thread_cache;
 use vatwork_engine::{ModuleCache, WasmtimeEngine};
-use vatwork_host::{HostConfig, Worker, WorkerInput};
+use vatwork_host::{HostConfig, Worker};
 
 use crate::{
-    clock::Clock,
+    clock::{Clock, read_thread_cpu_time},
     monitoring::slow_steps::{SlowStepLog, StepTimes},
     store::Store,
-    threads::event::{Event, EventSender},
+    threads::{
+        event::{Event, EventSender},
+        inbox::{Inbox, WorkerEvent},
+        shared_loop::SharedLoop,
+    },
 };
 
 /// The same as the main thread's usual limit, so that shards behave alike on every thread.
@@ -40,16 +41,18 @@ pub(crate) fn read_worker_cpu_time(index: usize) -> Option<Duration> {
     text.split_whitespace().next()?.parse().ok().map(Duration::from_nanos)
 }
 
-enum WorkerEvent {
-    Inputs(Vec<WorkerInput>),
-    LogSynced,
-    TrimHeap,
-    Stop,
+/// What all worker threads of a node are started with.
+#[derive(Clone)]
+pub(crate) struct WorkerContext {
+    pub clock: Clock,
+    pub slow_step_threshold: Duration,
+    pub events: EventSender,
+    pub shared_loop: Arc<SharedLoop>,
 }
 
 /// Dropping it stops the thread.
 pub(crate) struct WorkerThread {
-    sender: Sender<WorkerEvent>,
+    pub inbox: Arc<Inbox>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -59,13 +62,11 @@ impl WorkerThread {
         config: HostConfig,
         store: &Store,
         modules: ModuleCache,
-        clock: Clock,
-        slow_step_threshold: Duration,
-        outputs: EventSender,
+        context: WorkerContext,
     ) -> io::Result<Self> {
-        let (sender, receiver) = mpsc::channel();
-        let sync_sender = sender.clone();
-        let stores = store.create_handles(move || drop(sync_sender.send(WorkerEvent::LogSynced)));
+        let inbox = Arc::<Inbox>::default();
+        let (sync_inbox, thread_inbox) = (inbox.clone(), inbox.clone());
+        let stores = store.create_handles(move || sync_inbox.push_event(WorkerEvent::Wakeup));
         let builder =
             thread::Builder::new().name(format!("worker-{index}")).stack_size(STACK_BYTES);
         let thread = builder.spawn(move || {
@@ -73,61 +74,50 @@ impl WorkerThread {
                 lock_thread_directories().insert(index, directory);
             }
             let worker = Worker::new(&config, stores, Rc::new(WasmtimeEngine::new(modules)));
-            run_worker(worker, clock, SlowStepLog::new(slow_step_threshold), &receiver, &outputs);
+            run_worker(worker, &thread_inbox, &context);
         })?;
-        Ok(Self { sender, thread: Some(thread) })
+        Ok(Self { inbox, thread: Some(thread) })
     }
 
-    pub(crate) fn send_inputs(&self, inputs: Vec<WorkerInput>) {
-        self.send_event(WorkerEvent::Inputs(inputs));
-    }
-
-    pub(crate) fn trim_heap(&self) {
-        self.send_event(WorkerEvent::TrimHeap);
-    }
-
-    fn send_event(&self, event: WorkerEvent) {
-        self.sender.send(event).expect("a worker thread runs until it is stopped");
+    pub(crate) fn send_event(&self, event: WorkerEvent) {
+        let is_running = self.thread.as_ref().is_some_and(|thread| !thread.is_finished());
+        assert!(is_running, "a worker thread runs until it is stopped");
+        self.inbox.push_event(event);
     }
 }
 
 impl Drop for WorkerThread {
     fn drop(&mut self) {
-        self.send_event(WorkerEvent::Stop);
+        self.inbox.push_event(WorkerEvent::Stop);
         if let Some(thread) = self.thread.take() {
             thread.join().expect("a worker thread must not panic");
         }
     }
 }
 
-fn run_worker(
-    mut worker: Worker,
-    clock: Clock,
-    mut slow_steps: SlowStepLog,
-    events: &Receiver<WorkerEvent>,
-    outputs: &EventSender,
-) {
-    let mut start = Instant::now();
+fn run_worker(mut worker: Worker, inbox: &Inbox, context: &WorkerContext) {
+    let WorkerContext { clock, slow_step_threshold, events: outputs, shared_loop } = context;
+    let mut slow_steps = SlowStepLog::new(*slow_step_threshold, read_thread_cpu_time);
     loop {
+        let ((events, first_event_time), start) = (inbox.take_events(), Instant::now());
+        for event in events {
+            match event {
+                WorkerEvent::Inputs(inputs) => worker.handle_inputs(clock.read_time(), inputs),
+                WorkerEvent::Wakeup => {}
+                WorkerEvent::TrimHeap => flush_thread_cache(),
+                WorkerEvent::Stop => return,
+            }
+        }
         let inputs_end = Instant::now();
         let turn_outputs = worker.run_turn(|| clock.read_time());
         if !turn_outputs.is_empty() {
             outputs.send(Event::WorkerOutputs(turn_outputs));
         }
-        slow_steps.finish_step(StepTimes { due: start, start, inputs_end });
-        let timeout = worker
-            .get_next_deadline()
-            .map_or(Duration::MAX, |deadline| clock.get_remaining_time(deadline));
-        let first_event = events.recv_timeout(timeout).ok();
-        start = Instant::now();
-        // Collected first, so that a continuous stream of inputs cannot postpone the next turn.
-        for event in Vec::from_iter(first_event.into_iter().chain(events.try_iter())) {
-            match event {
-                WorkerEvent::Inputs(inputs) => worker.handle_inputs(clock.read_time(), inputs),
-                WorkerEvent::LogSynced => {}
-                WorkerEvent::TrimHeap => flush_thread_cache(),
-                WorkerEvent::Stop => return,
-            }
+        let due = first_event_time.unwrap_or(start);
+        slow_steps.finish_step(StepTimes { due, start, inputs_end });
+        let deadline = worker.get_next_deadline();
+        if !shared_loop.try_run_on_worker(inbox, deadline) {
+            inbox.wait_for_events(deadline.map(|deadline| clock.get_remaining_time(deadline)));
         }
     }
 }
