@@ -8,7 +8,7 @@
 use std::{mem, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use vatwork_types::MonotonicTime;
+use vatwork_types::{MonotonicTime, status::WorkerTimes};
 
 /// The share of the spare time that the packets may take, at their measured cost. That cost is only
 /// the sender's system call, and the network can take many times as much.
@@ -30,6 +30,8 @@ pub struct MachineProbes {
     pub read_idle_time: fn() -> Option<Duration>,
     /// The CPU time of the worker thread with this index so far, if it is known.
     pub read_worker_cpu_time: fn(usize) -> Option<Duration>,
+    /// The totals of that thread, as of its recent turns.
+    pub read_worker_times: fn(usize) -> WorkerTimes,
 }
 
 impl Default for MachineProbes {
@@ -38,6 +40,7 @@ impl Default for MachineProbes {
             read_packet_cost: || Duration::ZERO,
             read_idle_time: || None,
             read_worker_cpu_time: |_| None,
+            read_worker_times: |_| WorkerTimes::default(),
         }
     }
 }
@@ -177,6 +180,7 @@ mod tests {
         read_packet_cost: || Duration::from_micros(5),
         read_idle_time: || None,
         read_worker_cpu_time: |_| None,
+        read_worker_times: |_| WorkerTimes::default(),
     };
     const SLOW_MACHINE: MachineProbes =
         MachineProbes { read_packet_cost: || Duration::from_micros(20), ..FAST_MACHINE };

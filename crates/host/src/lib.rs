@@ -30,6 +30,7 @@ pub use config::{HostConfig, StartError, Stores};
 pub use formats::{BuildFormats, OutdatedBuild};
 pub use host::{Host, Outputs};
 pub use relays::RelayPolicy;
+pub use starvation::TOLERATED_STALL;
 pub use vatwork_control::{
     BootstrapConfig, BootstrapError, ControlConfig, INITIAL_MAP_VERSION, get_default_shard_count,
 };

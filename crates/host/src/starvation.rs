@@ -1,4 +1,4 @@
-//! Measures the share of time by which this node's machine delays its calls: the host's thread has
+//! Measures the share of time by which this node's machine delays its calls: the host or a worker has
 //! work but does not run, or the network is slow. The node's own load does not count, because
 //! another leader would be no faster.
 //!
@@ -7,7 +7,7 @@
 
 use std::{mem, time::Duration};
 
-use vatwork_types::MonotonicTime;
+use vatwork_types::{MonotonicTime, status::WorkerTimes};
 
 use crate::{TICK_INTERVAL, count_ticks};
 
@@ -17,7 +17,7 @@ const MIN_BUSY_INPUT_COUNT: u32 = 30;
 const BUSY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(1));
 const TURN_INTERVAL: Duration = Duration::from_millis(4);
 /// Only the excess over these counts as lost time.
-const TOLERATED_STALL: Duration = Duration::from_millis(7);
+pub const TOLERATED_STALL: Duration = Duration::from_millis(7);
 const TOLERATED_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// A single stall of any length must not cause a handover, which would gain nothing after it.
 const MAX_SAMPLE: Duration = Duration::from_millis(50);
@@ -37,11 +37,15 @@ pub struct StarvationMeter {
     cpu_reading: CpuReading,
     busy_ticks_left: u32,
     tick: TickMeasurement,
-    /// The thread ran for over half of the previous tick.
+    /// As of the previous tick.
+    worker_times: Vec<WorkerTimes>,
+    /// The host or a worker ran for over half of the previous tick.
     is_cpu_bound: bool,
     /// Caps the samples of a loaded node. Without any, it would look healthier than its peers.
     unloaded_round_trip_time: Duration,
     recent_lost_time: Duration,
+    /// Apart from `recent_lost_time`, because a stall of the process is measured in both.
+    recent_worker_lost_time: Duration,
     peak_lost_time: Duration,
 }
 
@@ -71,9 +75,11 @@ impl StarvationMeter {
             cpu_reading: CpuReading::default(),
             busy_ticks_left: 0,
             tick: TickMeasurement::default(),
+            worker_times: Vec::new(),
             is_cpu_bound: false,
             unloaded_round_trip_time: Duration::ZERO,
             recent_lost_time: Duration::ZERO,
+            recent_worker_lost_time: Duration::ZERO,
             peak_lost_time: Duration::ZERO,
         }
     }
@@ -99,7 +105,12 @@ impl StarvationMeter {
         !lost_time.is_zero()
     }
 
-    pub fn handle_tick(&mut self, now: MonotonicTime, round_trip_time: Duration) {
+    pub fn handle_tick(
+        &mut self,
+        now: MonotonicTime,
+        round_trip_time: Duration,
+        worker_times: Vec<WorkerTimes>,
+    ) {
         let end = self.take_cpu_reading(now);
         let TickMeasurement { start, input_count, peer_bytes } =
             mem::replace(&mut self.tick, TickMeasurement { start: end, ..Default::default() });
@@ -107,10 +118,23 @@ impl StarvationMeter {
             MIN_BUSY_INPUT_COUNT.. => BUSY_TICK_COUNT,
             _ => self.busy_ticks_left.saturating_sub(1),
         };
-        self.is_cpu_bound =
-            end.cpu_time.saturating_sub(start.cpu_time) > now.duration_since(start.time) / 2;
+        let earlier_times = mem::replace(&mut self.worker_times, worker_times);
+        let find_max_increase = |get_us: fn(&WorkerTimes) -> u64| {
+            let pairs = earlier_times.iter().zip(&self.worker_times);
+            let increases = pairs.map(|(start, end)| get_us(end).saturating_sub(get_us(start)));
+            Duration::from_micros(increases.max().unwrap_or(0))
+        };
+        let worker_lost_time = find_max_increase(|times| times.lost_us);
+        let cpu_time = find_max_increase(|times| times.cpu_us)
+            .max(end.cpu_time.saturating_sub(start.cpu_time));
+        self.is_cpu_bound = cpu_time > now.duration_since(start.time) / 2;
+        self.recent_worker_lost_time -= self.recent_worker_lost_time / RECENT_TICK_COUNT;
         self.recent_lost_time -= self.recent_lost_time / RECENT_TICK_COUNT;
         self.peak_lost_time -= self.peak_lost_time / PEAK_TICK_COUNT;
+        if self.busy_ticks_left > 0 {
+            self.recent_worker_lost_time += worker_lost_time.min(MAX_SAMPLE);
+            self.update_peak("stalled worker");
+        }
         if !self.is_cpu_bound && peer_bytes <= MAX_UNLOADED_BYTES {
             self.unloaded_round_trip_time = round_trip_time;
         }
@@ -124,9 +148,17 @@ impl StarvationMeter {
     }
 
     fn add_lost_time(&mut self, lost_time: Duration, cause: &str) {
-        let previous_percent = self.get_peak_percent();
         self.recent_lost_time += lost_time.min(MAX_SAMPLE);
-        self.peak_lost_time = self.peak_lost_time.max(self.recent_lost_time);
+        self.update_peak(cause);
+    }
+
+    fn get_recent_lost_time(&self) -> Duration {
+        self.recent_lost_time.max(self.recent_worker_lost_time)
+    }
+
+    fn update_peak(&mut self, cause: &str) {
+        let previous_percent = self.get_peak_percent();
+        self.peak_lost_time = self.peak_lost_time.max(self.get_recent_lost_time());
         let lost_percent = self.get_peak_percent();
         if previous_percent < MIN_STARVED_PERCENT && lost_percent >= MIN_STARVED_PERCENT {
             tracing::warn!(cause, lost_percent, "node is starved");
@@ -142,7 +174,8 @@ impl StarvationMeter {
     /// The highest peak of a peer to which this node should now hand its leaderships. A CPU-bound
     /// node keeps them, because a successor with cold caches would not keep up.
     pub fn get_max_successor_percent(&self) -> Option<u8> {
-        let excess = convert_to_percent(self.recent_lost_time).checked_sub(MIN_STARVED_PERCENT)?;
+        let excess =
+            convert_to_percent(self.get_recent_lost_time()).checked_sub(MIN_STARVED_PERCENT)?;
         (!self.is_cpu_bound).then_some(excess / 2)
     }
 

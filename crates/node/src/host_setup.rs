@@ -17,7 +17,7 @@ use crate::{
     threads::{
         event::Event,
         movable_host::MovableHost,
-        worker::{WorkerContext, WorkerThread, read_worker_cpu_time},
+        worker::{WorkerContext, WorkerThread, read_worker_cpu_time, read_worker_times},
     },
 };
 
@@ -98,7 +98,7 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
     host_config.worker_count = 1 + usize::from(config.worker_count.get());
     host_config.read_thread_cpu_time = read_thread_cpu_time;
     host_config.machine_probes =
-        MachineProbes { read_packet_cost, read_idle_time, read_worker_cpu_time };
+        MachineProbes { read_packet_cost, read_idle_time, read_worker_cpu_time, read_worker_times };
     host_config.kernel.slice_clock = Some(read_slice_clock);
     host_config.kernel.node_cache_bytes = usize::from(config.row_cache_mib.get()) << 20;
     host_config.kernel.exit_retention =

@@ -50,6 +50,19 @@ pub struct ProcessStatus {
     pub counters: ProcessCounters,
     #[serde(flatten)]
     pub gauges: ProcessGauges,
+    #[serde(default)]
+    pub workers: Vec<WorkerTimes>,
+}
+
+/// Totals since a worker's thread started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerTimes {
+    /// The time in which the worker had inputs or was in a turn.
+    pub busy_us: u64,
+    /// Includes the event loop while it runs on this thread.
+    pub cpu_us: u64,
+    /// The part of `busy_us` in which the thread did not run, beyond what is tolerated in each turn.
+    pub lost_us: u64,
 }
 
 /// Totals since the process started.

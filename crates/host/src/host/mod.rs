@@ -311,7 +311,9 @@ impl Host {
         self.next_tick_time = now.monotonic + TICK_INTERVAL;
         self.detect_pause(now);
         self.handle_lease_tick(now);
-        self.starvation.handle_tick(now.monotonic, self.peers.get_round_trip_time());
+        let workers = 1..self.config.worker_count;
+        let worker_times = workers.map(self.config.machine_probes.read_worker_times).collect();
+        self.starvation.handle_tick(now.monotonic, self.peers.get_round_trip_time(), worker_times);
         self.routes.handle_tick(&mut self.peers);
         self.peers.handle_tick(now.monotonic, &self.config);
         self.handle_peer_events(now);

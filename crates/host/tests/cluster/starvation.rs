@@ -3,7 +3,7 @@
 use std::{cell::Cell, time::Duration};
 
 use vatwork_sim::cluster::Cluster;
-use vatwork_types::{NodeId, ShardId};
+use vatwork_types::{NodeId, ShardId, status::WorkerTimes};
 
 use crate::{
     client::Counter,
@@ -117,6 +117,27 @@ fn a_leader_stays_if_its_own_work_makes_its_turns_long() {
         stall_nodes(&mut cluster, &mut counter, &[LEADER], 22);
     }
     assert_eq!(count_leader_changes(&cluster), 0);
+}
+
+#[test]
+fn a_leader_whose_worker_loses_time_hands_over_unless_that_worker_is_cpu_bound() {
+    thread_local!(static TIMES: Cell<WorkerTimes> = Cell::default());
+    for (cpu_us, expected_count) in [(2000, 1), (12_000, 0)] {
+        let mut cluster = start_configured_cluster(3, |config| {
+            config.worker_count = 2;
+            if config.node == LEADER {
+                config.machine_probes.read_worker_times = |_| TIMES.get();
+            }
+        });
+        let mut counter = start_load(&mut cluster);
+        for _ in 0..100 {
+            let mut times = TIMES.get();
+            (times.cpu_us, times.lost_us) = (times.cpu_us + cpu_us, times.lost_us + 6000);
+            TIMES.set(times);
+            counter.submit_increments(&mut cluster, 10, CALL_INTERVAL);
+        }
+        assert_eq!(count_leader_changes(&cluster), expected_count, "cpu_us={cpu_us}");
+    }
 }
 
 #[test]

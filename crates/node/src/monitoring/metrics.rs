@@ -13,7 +13,7 @@ use vatwork_types::{
     latency::BUCKET_BOUNDS_US,
     overload::Cause,
     progress::WorkQueue,
-    status::{NodeStatus, ReplicaRole, ReplicaSummary},
+    status::{NodeStatus, ReplicaRole, ReplicaSummary, WorkerTimes},
 };
 
 /// Prometheus's own text format. OpenMetrics would add a suffix to the names of shards' counters.
@@ -59,6 +59,13 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("process_log_write_us_total", Counter, |node| node.process.counters.log_write_us, "Time spent writing and syncing the log."),
     ("process_instance_miss_count_total", Counter, |_| vatwork_engine::get_instance_miss_count(), "Deliveries that had to create a Wasm instance, because the pool had none or the last one's memory grew."),
     ("process_dropped_packet_count_total", Counter, |node| node.process.counters.dropped_packet_count, "Packets dropped because a peer's queue was full or its address unknown."),
+];
+
+#[rustfmt::skip]
+const WORKER_METRICS: &[Metric<WorkerTimes>] = &[
+    ("worker_busy_us_total", Counter, |worker| worker.busy_us, "Time in which the worker had work. Its rate is the utilization."),
+    ("worker_cpu_us_total", Counter, |worker| worker.cpu_us, "CPU time of the worker's thread."),
+    ("worker_lost_us_total", Counter, |worker| worker.lost_us, "Time in which the worker had work but did not run, beyond 7 ms at once."),
 ];
 
 #[rustfmt::skip]
@@ -110,6 +117,12 @@ impl Collector for StatusCollector {
         }
         let version = vec![("version", node.installation.version.clone())];
         encode_family(encoder, "build_info", Gauge, "Always 1.", [(version, 1)])?;
+        for (name, kind, get_value, help) in WORKER_METRICS {
+            let samples = (1..).zip(&node.process.workers).map(|(index, worker): (u32, _)| {
+                (vec![("worker", index.to_string())], get_value(worker))
+            });
+            encode_family(encoder, name, *kind, help, samples)?;
+        }
         for (name, kind, get_value, help) in REPLICA_METRICS {
             let replicas = node.replicas.iter();
             let samples = replicas.map(|replica| (create_labels(replica), get_value(replica)));

@@ -3,9 +3,13 @@
 use vatwork_storage::segmented_log::LogStatistics;
 use vatwork_types::status::{ProcessCounters, ProcessGauges, ProcessStatus};
 
-use crate::{clock::read_process_cpu_time, peer::PeerLinks};
+use crate::{clock::read_process_cpu_time, peer::PeerLinks, threads::worker::read_worker_times};
 
-pub(crate) fn collect_process_status(log: LogStatistics, links: &PeerLinks) -> ProcessStatus {
+pub(crate) fn collect_process_status(
+    log: LogStatistics,
+    links: &PeerLinks,
+    worker_count: usize,
+) -> ProcessStatus {
     let counters = ProcessCounters {
         cpu_us: read_process_cpu_time().as_micros() as u64,
         fsync_count: log.sync_count,
@@ -19,7 +23,7 @@ pub(crate) fn collect_process_status(log: LogStatistics, links: &PeerLinks) -> P
         peak_rss_bytes: parse_memory_bytes(&memory_report, "VmHWM:").unwrap_or(0),
         peer_connection_count: links.get_link_count(),
     };
-    ProcessStatus { counters, gauges }
+    ProcessStatus { counters, gauges, workers: (1..=worker_count).map(read_worker_times).collect() }
 }
 
 fn parse_memory_bytes(memory_report: &str, label: &str) -> Option<u64> {

@@ -1,12 +1,17 @@
-//! Logs the iterations of the event loop and the log syncs that delay calls noticeably.
+//! Measures the iterations of the event loop and of each worker, and logs those and the log syncs that
+//! delay calls noticeably.
 
 use std::time::{Duration, Instant};
 
+use vatwork_host::TOLERATED_STALL;
 use vatwork_storage::segmented_log::LogStatistics;
+use vatwork_types::status::WorkerTimes;
 
 /// Reading the CPU clock is a system call, so it happens at most this often per threshold. A record's
 /// `cpu_us` can therefore include that fraction of the threshold from earlier steps.
 const CPU_READINGS_PER_THRESHOLD: u32 = 16;
+/// A longer interval would hide stalls behind the CPU time of earlier steps.
+const MAX_CPU_READING_INTERVAL: Duration = Duration::from_millis(4);
 
 /// Each record takes at least the threshold to cause, which bounds their rate.
 pub(crate) struct SlowStepLog {
@@ -14,6 +19,8 @@ pub(crate) struct SlowStepLog {
     read_cpu_time: fn() -> Duration,
     cpu_time: Duration,
     previous_end: Instant,
+    busy_time: Duration,
+    lost_time: Duration,
     cpu_reading_time: Instant,
     log_statistics: LogStatistics,
 }
@@ -33,16 +40,21 @@ impl SlowStepLog {
             read_cpu_time,
             cpu_time: read_cpu_time(),
             previous_end: Instant::now(),
+            busy_time: Duration::ZERO,
+            lost_time: Duration::ZERO,
             cpu_reading_time: Instant::now(),
             log_statistics: LogStatistics::default(),
         }
     }
 
-    pub(crate) fn finish_step(&mut self, times: StepTimes) {
+    /// Returns the totals if it has read the CPU clock.
+    pub(crate) fn finish_step(&mut self, times: StepTimes) -> Option<WorkerTimes> {
         let end = Instant::now();
         let due = times.due.max(std::mem::replace(&mut self.previous_end, end));
-        if end - self.cpu_reading_time < self.threshold / CPU_READINGS_PER_THRESHOLD {
-            return;
+        self.busy_time += end - due;
+        let interval = MAX_CPU_READING_INTERVAL.min(self.threshold / CPU_READINGS_PER_THRESHOLD);
+        if end - self.cpu_reading_time < interval {
+            return None;
         }
         self.cpu_reading_time = end;
         let previous_cpu_time = std::mem::replace(&mut self.cpu_time, (self.read_cpu_time)());
@@ -56,6 +68,11 @@ impl SlowStepLog {
                 "slow step"
             );
         }
+        let running_time = self.cpu_time - previous_cpu_time;
+        self.lost_time += (end - due).saturating_sub(running_time + TOLERATED_STALL);
+        let [busy_us, cpu_us, lost_us] =
+            [self.busy_time, self.cpu_time, self.lost_time].map(|time| time.as_micros() as u64);
+        Some(WorkerTimes { busy_us, cpu_us, lost_us })
     }
 
     /// Checks the mean duration of the syncs since the previous call, which is normally one.
@@ -68,5 +85,21 @@ impl SlowStepLog {
             let duration_us = duration.as_micros() as u64;
             tracing::warn!(duration_us, sync_count, bytes, "slow log sync");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn step_loses_the_time_in_which_its_thread_did_not_run() {
+        let stall = TOLERATED_STALL * 3;
+        let mut log = SlowStepLog::new(Duration::from_secs(60), || Duration::ZERO);
+        let due = Instant::now();
+        std::thread::sleep(stall);
+        let times = log.finish_step(StepTimes { due, start: due, inputs_end: due }).unwrap();
+        assert!(times.busy_us >= stall.as_micros() as u64);
+        assert_eq!(times.busy_us - times.lost_us, TOLERATED_STALL.as_micros() as u64);
     }
 }

@@ -225,7 +225,11 @@ impl EventLoop {
                     storage.repair_waiting_for.or(self.host.describe_repair_wait());
                 let status = NodeStatus {
                     installation: self.installation.clone(),
-                    process: collect_process_status(self.store.log.get_statistics(), &self.links),
+                    process: collect_process_status(
+                        self.store.log.get_statistics(),
+                        &self.links,
+                        self.workers.len(),
+                    ),
                     call_latency: self.gateway.get_call_latency(),
                     storage,
                     ..self.host.get_status(now)

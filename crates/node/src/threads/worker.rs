@@ -5,7 +5,7 @@ use std::{
     fs, io,
     path::PathBuf,
     rc::Rc,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -13,6 +13,7 @@ use std::{
 use vatwork_allocator::flush_thread_cache;
 use vatwork_engine::{ModuleCache, WasmtimeEngine};
 use vatwork_host::{HostConfig, Worker};
+use vatwork_types::status::WorkerTimes;
 
 use crate::{
     clock::{Clock, read_thread_cpu_time},
@@ -28,17 +29,29 @@ use crate::{
 /// The same as the main thread's usual limit, so that shards behave alike on every thread.
 const STACK_BYTES: usize = 8 << 20;
 
-/// Each worker thread's directory in `/proc`, by index.
-static THREAD_DIRECTORIES: Mutex<BTreeMap<usize, PathBuf>> = Mutex::new(BTreeMap::new());
+/// By index. The host reads them through plain functions.
+static THREAD_RECORDS: Mutex<BTreeMap<usize, ThreadRecord>> = Mutex::new(BTreeMap::new());
 
-fn lock_thread_directories() -> MutexGuard<'static, BTreeMap<usize, PathBuf>> {
-    THREAD_DIRECTORIES.lock().expect("no holder of the lock panics")
+#[derive(Default)]
+struct ThreadRecord {
+    /// In `/proc`.
+    directory: Option<PathBuf>,
+    times: WorkerTimes,
 }
 
-/// `None` without Linux's `/proc`.
+fn access_record<T>(index: usize, access: impl FnOnce(&mut ThreadRecord) -> T) -> T {
+    access(THREAD_RECORDS.lock().expect("no holder of the lock panics").entry(index).or_default())
+}
+
+/// Unlike [`read_worker_times`], it advances during a turn. `None` without Linux's `/proc`.
 pub(crate) fn read_worker_cpu_time(index: usize) -> Option<Duration> {
-    let text = fs::read_to_string(lock_thread_directories().get(&index)?.join("schedstat")).ok()?;
+    let directory = access_record(index, |record| record.directory.clone())?;
+    let text = fs::read_to_string(directory.join("schedstat")).ok()?;
     text.split_whitespace().next()?.parse().ok().map(Duration::from_nanos)
+}
+
+pub(crate) fn read_worker_times(index: usize) -> WorkerTimes {
+    access_record(index, |record| record.times)
 }
 
 /// What all worker threads of a node are started with.
@@ -70,11 +83,10 @@ impl WorkerThread {
         let builder =
             thread::Builder::new().name(format!("worker-{index}")).stack_size(STACK_BYTES);
         let thread = builder.spawn(move || {
-            if let Ok(directory) = fs::canonicalize("/proc/thread-self") {
-                lock_thread_directories().insert(index, directory);
-            }
+            let directory = fs::canonicalize("/proc/thread-self").ok();
+            access_record(index, |record| record.directory = directory);
             let worker = Worker::new(&config, stores, Rc::new(WasmtimeEngine::new(modules)));
-            run_worker(worker, &thread_inbox, &context);
+            run_worker(index, worker, &thread_inbox, &context);
         })?;
         Ok(Self { inbox, thread: Some(thread) })
     }
@@ -95,7 +107,7 @@ impl Drop for WorkerThread {
     }
 }
 
-fn run_worker(mut worker: Worker, inbox: &Inbox, context: &WorkerContext) {
+fn run_worker(index: usize, mut worker: Worker, inbox: &Inbox, context: &WorkerContext) {
     let WorkerContext { clock, slow_step_threshold, events: outputs, shared_loop } = context;
     let mut slow_steps = SlowStepLog::new(*slow_step_threshold, read_thread_cpu_time);
     loop {
@@ -114,7 +126,9 @@ fn run_worker(mut worker: Worker, inbox: &Inbox, context: &WorkerContext) {
             outputs.send(Event::WorkerOutputs(turn_outputs));
         }
         let due = first_event_time.unwrap_or(start);
-        slow_steps.finish_step(StepTimes { due, start, inputs_end });
+        if let Some(times) = slow_steps.finish_step(StepTimes { due, start, inputs_end }) {
+            access_record(index, |record| record.times = times);
+        }
         let deadline = worker.get_next_deadline();
         if !shared_loop.try_run_on_worker(inbox, deadline) {
             inbox.wait_for_events(deadline.map(|deadline| clock.get_remaining_time(deadline)));
