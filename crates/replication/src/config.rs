@@ -14,10 +14,10 @@ pub struct ReplicationConfig {
     pub quorum_timeout: Duration,
     /// The interval between probes of a follower that makes no progress, and between queries.
     pub retransmit_interval: Duration,
-    /// How long appends to a voter that commits do not need wait to share a packet and a sync.
-    /// 15 ms saved a third of the packets and a quarter of the syncs. It is off by default because
-    /// a commit no longer gets the faster of two followers, which added up to 1 ms to the median.
-    /// Turn it on where packets or disk operations are capped. See `journal/design/adaptive-batching.md`.
+    /// The least time between the appends to a voter that commits do not need. It must stay well below
+    /// `retransmit_interval`. 40 ms saves 40% of the packets and 15% of the CPU time of a node with small
+    /// entries. It is off by default because a stalled follower then triples the time of one commit.
+    /// Turn it on where CPU time, packets or disk operations are scarce. See `journal/design/spare-voters.md`.
     pub spare_append_delay: Duration,
     /// A leadership transfer is abandoned after this long.
     pub transfer_timeout: Duration,

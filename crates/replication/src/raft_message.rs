@@ -72,6 +72,13 @@ pub(crate) fn convert_to_raft_entry((index, entry): (u64, LogEntry)) -> Entry {
 }
 
 impl RaftMessage {
+    pub fn get_entries(&self) -> &[LogEntry] {
+        match &self.body {
+            RaftBody::Append { entries, .. } => entries,
+            _ => &[],
+        }
+    }
+
     /// `None` for a snapshot, which has its own protocol. raft-rs emits no other type, because it
     /// is never ticked and only leaders are given proposals.
     pub fn from_raft(message: &eraftpb::Message, boot_id: u64) -> Option<Self> {

@@ -365,10 +365,6 @@ impl Replicator {
         Some(self.get_replica(shard)?.get_leader()?.node)
     }
 
-    pub fn set_spare_append_delay(&mut self, delay: std::time::Duration) {
-        self.environment.config.spare_append_delay = delay;
-    }
-
     /// Limits the entries that each group retains for lagging followers. The limit falls as the disk
     /// fills, so that any number of groups leave half of its reserve free.
     pub fn set_disk_space(&mut self, disk_space: DiskSpace) {

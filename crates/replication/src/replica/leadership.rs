@@ -11,8 +11,11 @@ use vatwork_storage::{EntryKind, LogEntry};
 use vatwork_types::{MonotonicTime, NodeId};
 
 use super::{
-    Replica, handover::Handover, reconfiguration::Fault, snapshot_sender::OutgoingSnapshot,
-    spare_voters::AppendBatch,
+    Replica,
+    handover::Handover,
+    reconfiguration::Fault,
+    snapshot_sender::OutgoingSnapshot,
+    spare_voters::{AppendBatch, CommitTimer},
 };
 use crate::{
     Event, ReplicationConfig,
@@ -33,6 +36,7 @@ pub(super) struct Leadership {
     /// Whether `LeaderReady` has been reported.
     pub is_ready: bool,
     pub followers: BTreeMap<Address, Follower>,
+    pub commit_timer: CommitTimer,
     probe_deadline: Option<MonotonicTime>,
     /// The commit index when `probe_deadline` was set. A follower that has it counts as current.
     pub recent_commit_index: u64,

@@ -148,6 +148,7 @@ impl Replica {
         appends.push_back(UnsyncedAppend { batch, last_position, write_time: environment.now });
         self.persistence.last_batch = batch;
         if self.is_leader() {
+            self.leadership.commit_timer.record_append(environment.now, last_position.index);
             self.replicate_new_entries();
         }
     }
@@ -157,8 +158,8 @@ impl Replica {
     pub(super) fn send_raft_messages(&mut self, environment: &mut Environment) {
         let Persistence { vote_batch, last_batch: batch, .. } = self.persistence;
         let mut raft_messages = std::mem::take(&mut self.raft.msgs);
-        if !raft_messages.is_empty() && !environment.config.spare_append_delay.is_zero() {
-            self.choose_spare_voters();
+        if self.is_leader() {
+            self.choose_spare_voters(environment);
         }
         for raft_message in raft_messages.drain(..) {
             let receiver = Address::from_raft_id(raft_message.to);

@@ -161,11 +161,13 @@ fn spare_voter_gets_every_entry_with_fewer_syncs() {
 }
 
 #[test]
-fn spare_voter_replaces_any_stalled_disk_after_one_delay() {
+fn spare_voter_replaces_any_stalled_disk_within_three_commit_times() {
     for node in [NODE_1, NODE_2, NODE_3] {
         let mut cluster = start_batching_cluster();
+        let usual_ms = (0..100).map(|_| measure_commit_ms(&mut cluster)).max().unwrap();
         cluster.get_node(node).is_disk_stalled = true;
-        assert!(measure_commit_ms(&mut cluster) < 70, "node={node}");
+        let first_ms = measure_commit_ms(&mut cluster);
+        assert!(first_ms <= 3 * usual_ms, "node={node} first_ms={first_ms} usual_ms={usual_ms}");
         assert!((0..20).all(|_| measure_commit_ms(&mut cluster) < 20), "node={node}");
     }
 }
