@@ -15,6 +15,8 @@ pub(crate) struct LogWriter {
     pub has_unreplicated_entries: bool,
     unsynced_sequences: VecDeque<LogSequence>,
     durable_batch: BatchNumber,
+    /// The last batch with a record from [`Self::push_record`].
+    awaited_batch: BatchNumber,
 }
 
 impl LogWriter {
@@ -25,6 +27,7 @@ impl LogWriter {
             has_unreplicated_entries: false,
             unsynced_sequences: VecDeque::new(),
             durable_batch: BatchNumber::default(),
+            awaited_batch: BatchNumber::default(),
         }
     }
 
@@ -34,6 +37,12 @@ impl LogWriter {
 
     /// Returns the batch that will hold `record`.
     pub fn push_record(&mut self, record: LogRecord) -> BatchNumber {
+        self.awaited_batch = self.push_unawaited_record(record);
+        self.awaited_batch
+    }
+
+    /// Like [`Self::push_record`], but the sync of `record` alone is no reason for a step.
+    pub fn push_unawaited_record(&mut self, record: LogRecord) -> BatchNumber {
         self.open_batch.push(record);
         BatchNumber(self.durable_batch.0 + self.unsynced_sequences.len() as u64 + 1)
     }
@@ -62,6 +71,10 @@ impl LogWriter {
 
     pub fn find_oldest_unsynced_sequence(&self) -> Option<LogSequence> {
         self.unsynced_sequences.front().copied()
+    }
+
+    pub fn has_awaited_records(&self) -> bool {
+        !self.is_durable(self.awaited_batch)
     }
 
     pub fn is_durable(&self, batch: BatchNumber) -> bool {

@@ -34,7 +34,7 @@ pub struct NotLeader {
 /// The replicas of a set of shards. Several replicators with disjoint shards may share one log and
 /// one state store.
 ///
-/// Call [`run_step`](Self::run_step) after any input, when the log's durable sequence advances and
+/// Call [`run_step`](Self::run_step) after any input, when an [awaited sync](Self::awaits_sync) ends and
 /// at the [deadline](Self::get_next_deadline); then drain the messages and events.
 pub struct Replicator {
     environment: Environment,
@@ -351,6 +351,13 @@ impl Replicator {
             .filter_map(Slot::get_next_deadline)
             .chain(self.truncation_deadline)
             .min()
+    }
+
+    /// Whether a step is due when the log's durable sequence advances. A leader's sync usually ends
+    /// before any acknowledgement arrives, and that acknowledgement's step then finds it.
+    pub fn awaits_sync(&self) -> bool {
+        self.environment.log.has_awaited_records()
+            || self.slots.values().filter_map(Slot::get_replica).any(Replica::awaits_own_entries)
     }
 
     pub fn poll_message(&mut self) -> Option<(NodeId, Message)> {

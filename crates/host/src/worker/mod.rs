@@ -133,7 +133,7 @@ impl Worker {
         }
     }
 
-    /// Call this after inputs, when the log's durable sequence has advanced, and at the deadline.
+    /// Call this after inputs, when an [awaited sync](Self::awaits_sync) has ended, and at the deadline.
     pub fn run_turn(&mut self, read_clock: impl Fn() -> Now) -> Vec<WorkerOutput> {
         self.run_replication_step(read_clock());
         self.collect_replication_messages();
@@ -163,6 +163,11 @@ impl Worker {
         while let Some((to, message)) = self.replicator.poll_message() {
             self.events.push(Event::Replicate { to, message });
         }
+    }
+
+    /// Whether a turn is due when the log's durable sequence advances.
+    pub fn awaits_sync(&self) -> bool {
+        self.replicator.awaits_sync()
     }
 
     /// A time in the past means at once; `None` means that the worker waits for an input.

@@ -28,6 +28,9 @@ struct InboxState {
     first_time: Option<Instant>,
     /// Present while the worker waits.
     waker: Option<Waker>,
+    /// Whether the end of a log sync counts as an event until the next turn.
+    awaits_sync: bool,
+    has_synced: bool,
 }
 
 struct ThreadWaker(Thread);
@@ -50,6 +53,25 @@ impl Inbox {
         let waker = state.waker.take();
         drop(state);
         waker.into_iter().for_each(Waker::wake);
+    }
+
+    /// One of the worker's log batches has become durable.
+    pub(crate) fn report_sync(&self) {
+        let mut state = self.lock_state();
+        state.has_synced = true;
+        if state.awaits_sync {
+            drop(state);
+            self.push_event(WorkerEvent::Wakeup);
+        }
+    }
+
+    /// Makes any sync since [`Self::take_events`] an event.
+    pub(crate) fn await_sync(&self) {
+        let mut state = self.lock_state();
+        state.awaits_sync = true;
+        if state.has_synced {
+            state.events.push(WorkerEvent::Wakeup);
+        }
     }
 
     /// Also returns when the first of them was queued.

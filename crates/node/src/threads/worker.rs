@@ -79,7 +79,7 @@ impl WorkerThread {
     ) -> io::Result<Self> {
         let inbox = Arc::<Inbox>::default();
         let (sync_inbox, thread_inbox) = (inbox.clone(), inbox.clone());
-        let stores = store.create_handles(move || sync_inbox.push_event(WorkerEvent::Wakeup));
+        let stores = store.create_handles(move || sync_inbox.report_sync());
         let builder =
             thread::Builder::new().name(format!("worker-{index}")).stack_size(STACK_BYTES);
         let thread = builder.spawn(move || {
@@ -128,6 +128,9 @@ fn run_worker(index: usize, mut worker: Worker, inbox: &Inbox, context: &WorkerC
         let due = first_event_time.unwrap_or(start);
         if let Some(times) = slow_steps.finish_step(StepTimes { due, start, inputs_end }) {
             access_record(index, |record| record.times = times);
+        }
+        if worker.awaits_sync() {
+            inbox.await_sync();
         }
         let deadline = worker.get_next_deadline();
         if !shared_loop.try_run_on_worker(inbox, deadline) {

@@ -97,6 +97,17 @@ impl Replica {
         self.get_bytes_after(self.raft.raft_log.persisted)
     }
 
+    /// Whether the sync of entries that this replica appended as the leader could have an effect
+    /// before the next message arrives.
+    pub fn awaits_own_entries(&self) -> bool {
+        let persisted_index = self.raft.raft_log.persisted;
+        let mut followers = self.leadership.followers.keys();
+        !self.persistence.unsynced_appends.is_empty()
+            && (followers.len() == 0
+                || !self.persistence.withheld_messages.is_empty()
+                || followers.any(|&follower| self.get_progress(follower).matched > persisted_index))
+    }
+
     pub(super) fn handle_log_completions(&mut self, environment: &mut Environment) {
         let appends = &mut self.persistence.unsynced_appends;
         while let Some(append) = appends.pop_front_if(|next| environment.log.is_durable(next.batch))
@@ -140,9 +151,12 @@ impl Replica {
         log.stable_entries(last_position.index, last_position.term);
 
         let record = LogRecord::Append { shard: self.shard, first_index, entries };
-        let batch = environment.log.push_record(record);
-        environment.log.has_unreplicated_entries |=
-            self.membership.iter_voters().eq([self.address]);
+        let is_sole_voter = self.membership.iter_voters().eq([self.address]);
+        environment.log.has_unreplicated_entries |= is_sole_voter;
+        let batch = match self.is_leader() && !is_sole_voter {
+            true => environment.log.push_unawaited_record(record),
+            false => environment.log.push_record(record),
+        };
         let appends = &mut self.persistence.unsynced_appends;
         while appends.pop_back_if(|append| append.last_position.index >= first_index).is_some() {}
         appends.push_back(UnsyncedAppend { batch, last_position, write_time: environment.now });

@@ -159,7 +159,7 @@ impl Process {
             self.threads[worker_index - 1].inputs.extend(inputs);
         }
         for thread in &mut self.threads {
-            if has_synced || !thread.inputs.is_empty() {
+            if (has_synced && thread.worker.awaits_sync()) || !thread.inputs.is_empty() {
                 thread.schedule_wakeup(time + timing.worker_wakeup.sample(random));
             }
         }

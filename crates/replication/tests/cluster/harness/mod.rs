@@ -259,7 +259,9 @@ impl Cluster {
                     .push_back((replicator.propose(shard, write_set).unwrap(), row));
             }
         }
-        if has_synced || replicator.get_next_deadline().is_some_and(|deadline| deadline <= now) {
+        if (has_synced && replicator.awaits_sync())
+            || replicator.get_next_deadline().is_some_and(|deadline| deadline <= now)
+        {
             replicator.run_step(now);
         }
         self.drain_outputs(id);
