@@ -4,6 +4,7 @@
 
 mod frame;
 mod index;
+mod pacing;
 mod position;
 mod queue;
 mod recovery;
@@ -17,7 +18,11 @@ use std::{
     io::{self, ErrorKind},
     ops::Range,
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -85,6 +90,7 @@ struct SharedLog {
     /// Readers hold the lock while they read a file, so that it is not reused meanwhile.
     index: RwLock<LogIndex>,
     statistics: Mutex<LogStatistics>,
+    is_pacing_enabled: AtomicBool,
 }
 
 fn is_damage(error: &io::Error) -> bool {
@@ -165,6 +171,7 @@ impl SegmentedLog {
             queue: CommitQueue::default(),
             index: RwLock::new(index),
             statistics: Mutex::default(),
+            is_pacing_enabled: AtomicBool::new(false),
         });
         let position_file = PositionFile::open(directory)?;
         let writer = LogWriter::new(
@@ -185,6 +192,11 @@ impl SegmentedLog {
     /// batch of this handle.
     pub fn create_handle(&self, on_sync: impl Fn() + Send + Sync + 'static) -> SegmentedLogHandle {
         SegmentedLogHandle { shared: self.shared.clone(), on_sync: Arc::new(on_sync) }
+    }
+
+    /// Enable this while CPU time is scarce. A busy log then trades latency for fewer syncs.
+    pub fn enable_pacing(&self, is_enabled: bool) {
+        self.shared.is_pacing_enabled.store(is_enabled, Relaxed);
     }
 
     pub fn get_statistics(&self) -> LogStatistics {

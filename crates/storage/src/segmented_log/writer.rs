@@ -9,8 +9,10 @@ use std::{
     os::unix::fs::FileExt,
     sync::{
         Arc,
+        atomic::Ordering::Relaxed,
         mpsc::{Receiver, Sender},
     },
+    thread,
     time::{Duration, Instant},
 };
 
@@ -20,6 +22,7 @@ use super::{
     index::Location,
     index::LogIndex,
     is_damage,
+    pacing::SyncPacer,
     position::{LogPosition, PositionFile},
     segment::{AllocatorEvent, Segment},
 };
@@ -75,8 +78,9 @@ impl LogWriter {
 
     /// Returns once the queue is closed and empty.
     pub fn write_groups(mut self) -> io::Result<()> {
-        let mut record_bytes = 0;
+        let (mut record_bytes, mut pacer) = (0, SyncPacer::default());
         while let Some(mut group) = self.shared.queue.wait_for_group() {
+            let (start_time, batch_count) = (Instant::now(), group.batches.len());
             self.frame.resize(HEADER_BYTES, 0);
             self.frame.shrink_to(MAX_RETAINED_BUFFER_BYTES);
             let first_segment_number = find_first_needed_segment(&self.shared.index.read());
@@ -93,9 +97,15 @@ impl LogWriter {
             if group.has_unreplicated_batch {
                 self.position_file.sync_position()?;
             }
+            // Read first, because a submitter that the report wakes may submit its next batch at once.
+            let has_next_batch = !self.shared.queue.is_empty();
+            pacer.record_sync(start_time, batch_count + usize::from(has_next_batch));
             self.shared.queue.report_durable(group);
             if self.shared.queue.is_empty() {
                 self.start_next_frame()?;
+            }
+            if self.shared.is_pacing_enabled.load(Relaxed) {
+                thread::sleep(pacer.get_delay(Instant::now()));
             }
         }
         self.position_file.sync_position()
