@@ -57,7 +57,15 @@ macro_rules! define_settings {
             $($(#[$documentation])* pub $key: $value,)*
         }
 
-        impl NodeSettings {
+        /// On two cores, a third thread adds two wake-ups to each call and no parallelism.
+fn choose_gateway_thread_count(core_count: NonZeroU16) -> u8 {
+    match core_count.get() {
+        ..=2 => 0,
+        count => (count / 2).min(MAX_DEFAULT_GATEWAY_COUNT) as u8,
+    }
+}
+
+impl NodeSettings {
             fn resolve_config(self, fallback: Self) -> Result<NodeConfig, ConfigError> {
                 $(let $key: $value = match self.$key.or(fallback.$key) {
                     Some(value) => value,
@@ -98,8 +106,8 @@ define_settings! {
     core_count: NonZeroU16 = count_available_cores(),
     /// Threads that run shards [default: core_count - 2, from 1 to 7]
     worker_count: NonZeroU8 = choose_worker_count(core_count),
-    /// Threads that serve clients; with 0, the socket thread does [default: core_count / 2, at most 8]
-    gateway_thread_count: u8 = (core_count.get() / 2).min(MAX_DEFAULT_GATEWAY_COUNT) as u8,
+    /// Threads that serve clients; with 0, the event loop does [default: core_count / 2, at most 8; 0 up to 2 cores]
+    gateway_thread_count: u8 = choose_gateway_thread_count(core_count),
     /// Most state and queued messages of one component, in MiB [default: 16384]
     storage_quota_mib: NonZeroU32 = const { NonZeroU32::new(16_384).unwrap() },
     /// Most that the sessions of one client store in one shard, in MiB [default: by disk space]
