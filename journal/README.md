@@ -37,6 +37,7 @@ open bugs.
 - [The cost of a delivery, and a profile-guided build](design/delivery-cost.md)
 - [Quotas that fit the disk](design/disk-limits.md)
 - [A delivery that deposes every leader](design/election-livelock.md)
+- [Which thread runs the event loop](design/event-loop-sharing.md)
 - [Exit records are collected, and two bits remain](design/exit-records.md)
 - [Where the time of a failover goes](design/failover-time.md)
 - [False channel items](design/false-channel-items.md)
@@ -125,6 +126,7 @@ open bugs.
 - [Shared values and bulk data](design/shared-values.md)
 - [Shortening CI without dropping a test](design/short-ci.md)
 - [Simulating whole clusters](design/simulation.md)
+- [Lazy appends to the third replica](design/spare-voters.md)
 - [Where a spawn without a hint runs](design/spawn-placement.md)
 - [Spawn trees](design/spawn-trees.md)
 - [Review of the speed changes and of changed fault tests](design/speed-change-review.md)
@@ -140,6 +142,7 @@ open bugs.
 - [A profile of the hub during its retry storm](design/storm-profile.md)
 - [Strict arguments: the decoder refuses what the type would lose](design/strict-arguments.md)
 - [Ending an incarnation: lifetimes in names, and a sweeper that only reads](design/sweeper.md)
+- [Pacing the log's syncs](design/sync-pacing.md)
 - [One run on 1,000 machines](design/thousand-machines.md)
 - [Timers behind earlier messages](design/timer-order.md)
 - [Timers without a wall clock](design/timers.md)

@@ -16,7 +16,7 @@ the same order.
 That left two faults. `worker_count = 1` behaved as before. And throttled nodes handed leaderships to the busy one, which could not take them, so
 another shard had an election. A first count, which subtracted every handover, hid that. A stricter one found one such election in five of five runs.
 
-**Second fix.** A real node always runs its shards as workers, apart from the host, and another thread serves the sockets
+**Second fix.** A real node always runs its shards as workers, apart from the host, and [another thread](../design/event-loop-sharing.md) serves the sockets
 during a long step. A node whose worker has not read its queue for a tick announces itself as ineligible. The [doubling timeout](../design/election-livelock.md)
 of the failure detector is deleted, because no delivery silences a node any more.
 

@@ -1,5 +1,7 @@
 # Threads, sockets and memory of a node
 
+[The event loop now moves between threads](event-loop-sharing.md), which replaces the choice of `worker_count` described here.
+
 ## Problem
 
 A node has one or two cores, and a packet, a sync and a thread wake-up each cost more than a delivery. An idle

@@ -1,0 +1,39 @@
+# Lazy appends to the third replica
+
+## Problem
+
+A commit needs one of two followers, but both got every entry at once. Where entries hold one message, the second follower causes half of the replication packets and a third of the syncs.
+[A first version](adaptive-batching.md#batching-the-appends-to-the-slower-follower) delayed its appends by a fixed time. A stalled follower then delayed a commit by that whole time, so the
+delay could be no longer than 15 ms, and even the only entry of an idle shard waited for the slower follower.
+
+## Design
+
+- A spare voter gets at most one append in each `spare_append_delay_ms`. An entry that follows a longer pause goes to every follower at once.
+- The waiting appends are merged, so the follower handles one message, syncs once and acknowledges once.
+- The leader keeps the mean of its last 16 commit times. An entry that has taken twice as long is late, and while one is, nothing waits. A sample counts as twice the mean at most, so a stall does
+  not prolong the next one.
+- Each batch leaves together with the newest append to the other follower. Whichever acknowledges first gets the next appends at once.
+
+| Option | Verdict |
+|---|---|
+| Lazy syncs on the leader, with both followers as the quorum | Reasoned only. It saves the same sync but no packet, and a commit waits for the slower follower. |
+| Appends that travel only with other packets, and syncs that only share others | Reasoned only. It needs a flag on the wire and a second timer, for the last fifth of the gain. |
+| Lateness at the 90th percentile | Reasoned only. On a noisy machine that is many times the median, and the tail matters most. |
+
+## Figures
+
+Nine nodes with `--core-count 2` on six cores and one disk, alternating twice.
+
+| Per message | Delay, ms | CPU, µs | Packets | Syncs | Median, ms |
+|---|---|---|---|---|---|
+| `call`, 2,000/s | 0 | 1,231; 1,287 | 3.5; 3.6 | 2.3; 2.3 | 2.6; 2.8 |
+| | 40 | 911; 1,109 | 2.1; 2.1 | 1.8; 1.8 | 2.0; 2.4 |
+| `settlement`, 2,800/s; the trades' median | 0 | 1,268; 1,269 | 3.6; 3.5 | 2.1; 2.0 | 21; 25 |
+| | 40 | 1,136; 1,115 | 2.5; 2.5 | 1.8; 1.7 | 15; 17 |
+
+The medians fall because the nodes share a disk. On separate machines, the first version added 0.3 to 1 ms, since a commit no longer takes the faster of two followers.
+
+## Cost
+
+When the quorum's follower stalls, one commit takes three times as long. In simulation, with commits of 2 ms and a follower that stalls for 30 ms in every 200, the slowest call
+took 7.1 ms, against less than 5 with every append sent at once.
