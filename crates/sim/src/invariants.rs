@@ -83,7 +83,7 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
         "unreported_letters" => *row_count > shard_count,
         // A used key lasts for a day, and has an alarm that removes it.
         "used_keys" => false,
-        "alarms" => *row_count > key_count,
+        "alarms" | "key_counts" => *row_count > key_count,
         // The ancestry in an exit record, and its charge to each ancestor.
         "exit_collection" => *row_count > shard_count,
         "exit_queue" | "parked_exits" => *row_count > count,
