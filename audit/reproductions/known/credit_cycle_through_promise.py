@@ -1,10 +1,5 @@
 # test: pass
-# test: fail --remote
-# known issue: Hangs and crashes
-# trigger: A component sends more than its credit to a promise of another shard, whose decider waits for a later message
-#   in the same lane
-# effect: The [cycle is not detected](journal/bugs/credit-cycle-through-promise.md), so it advances slowly.
-# avoid: Resolve the promise first.
+# test: pass --remote
 """A cycle through an unresolved promise must get the credit of a cycle: 8 MiB at once, and 2 MiB each second.
 
 A component sends 200 documents of 100 KB to a promise, which a later message in the same lane resolves.

@@ -62,7 +62,7 @@ pub struct QueueSize {
     byte_count: u64,
     /// Above 1 if the sender shares the credit of a long inbox with others.
     weight: u64,
-    /// Empty unless the sink is a held lane, or a promise whose decider has one.
+    /// Empty unless the sink is a held lane, or an unresolved promise.
     wait_chain: WaitChain,
 }
 
@@ -135,14 +135,9 @@ impl Meter<'_> {
                 let Some(row) = self.store.get(PromiseKey(promise)) else {
                     return QueueSize::EMPTY;
                 };
-                let (length, creator) = (row.messages.end - row.messages.start, row.creator);
-                let decider = row.callee.or(creator.map(|holder| holder.to_component(self.shard)));
-                // Any lane of the decider may hold the event that resolves the promise.
-                let chains = decider
-                    .filter(|_| row.outcome.is_none())
-                    .and_then(|decider| self.wait_chains.get(&find_holder(self.shard, decider)?));
-                let chains = chains.into_iter().flat_map(BTreeMap::values).copied();
-                let wait_chain = chains.fold(WaitChain::EMPTY, WaitChain::merge_chain);
+                let length = row.messages.end - row.messages.start;
+                // Its decider can wait for any message, even one that has yet to be sent.
+                let wait_chain = if row.outcome.is_none() { WaitChain::ALL } else { WaitChain::EMPTY };
                 QueueSize { wait_chain, ..self.estimate_size(length, message_bytes) }
             }
             Sink::Notifications => {

@@ -17,6 +17,7 @@ pub struct WaitChain([u64; 4]);
 
 impl WaitChain {
     pub const EMPTY: Self = Self([0; 4]);
+    pub const ALL: Self = Self([u64::MAX; 4]);
 
     pub fn from_lane(component: ComponentId, lane: Lane) -> Self {
         Self([0, 1, 2, 3].map(|seed: u8| {

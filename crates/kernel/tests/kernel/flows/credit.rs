@@ -1,6 +1,6 @@
 //! A sender that outruns a queue is slowed, and nothing else is.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use vatwork_kernel::KernelConfig;
 use vatwork_types::{request::Response, session::Command};
@@ -35,6 +35,10 @@ fn request_root(client: &mut Client, service: Spawned) -> Slot {
 
 /// Starts an endless stream from shard 1, and checks that it stalls while other calls do not.
 fn check_stream_stalls(client: &mut Client, target: Slot) -> Slot {
+    check_stream_stalls_within(client, target, CREDIT_BYTES..4 * CREDIT_BYTES)
+}
+
+fn check_stream_stalls_within(client: &mut Client, target: Slot, expected_bytes: Range<u64>) -> Slot {
     let (producer, other_target) = (spawn_producer(client, 1).root, client.spawn_service(1).root);
     client.call_method::<()>(producer, "produce", create_endless_stream(target));
     for _ in 0..40 {
@@ -44,7 +48,7 @@ fn check_stream_stalls(client: &mut Client, target: Slot) -> Slot {
     }
     let queued_bytes = client.inspect_owner(producer).storage.queued_bytes;
     assert!(
-        (CREDIT_BYTES..4 * CREDIT_BYTES).contains(&queued_bytes),
+        expected_bytes.contains(&queued_bytes),
         "queued_bytes={queued_bytes}"
     );
     client.audit_state();
@@ -70,11 +74,12 @@ fn stream_to_a_suspended_component_stalls_alone_until_that_resumes() {
 }
 
 #[test]
-fn stream_to_an_unresolved_promise_stalls_alone_until_that_resolves() {
+fn stream_to_an_unresolved_promise_has_the_credit_of_a_cycle_until_that_resolves() {
     let mut client = Client::new(2);
     let service = spawn_suspended_service(&mut client, 2);
     let promise = request_root(&mut client, service);
-    check_stream_stalls(&mut client, promise);
+    // In 4 s a cycle gains the credit of 32,768 messages, which is 4 MiB.
+    check_stream_stalls_within(&mut client, promise, 5 * CREDIT_BYTES..8 * CREDIT_BYTES);
     check_stream_resumes(&mut client, service);
 }
 
