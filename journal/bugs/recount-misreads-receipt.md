@@ -6,9 +6,7 @@
 
 **Cause.** The promise's shard answers such a send early, and the message keeps its receipt. While that answer was in transit, the recount counted both.
 
-**Fix.** A `null` in transit to a session's unnamed promise shows that a resolver exists, but is not counted as a further one.
+**Fix.** A receipt is an item of its own, which shows that a resolver exists but is not counted as a further one. The first fix took every `null` in transit to a session's unnamed promise for a receipt,
+and so missed a real second resolver. That rule remains only for promises that format version 3 created.
 
-**Test.** `known/recount_misreads_receipt`.
-
-**Cost.** The recount would miss a real second resolver of such a promise. The rows of a duplicate `null` equal those of a receipt, so telling them apart needs a marker in the item, which was not tried.
-`expected_failure_of_duplicate_null_settlement_as_a_second_resolver` shows the gap, and `duplicate_settlement_is_a_second_resolver` that any other value is counted.
+**Tests.** `known/recount_misreads_receipt`, `duplicate_settlement_is_a_second_resolver` and `early_receipt_of_either_format_is_no_second_resolver`.

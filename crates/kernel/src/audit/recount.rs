@@ -416,8 +416,9 @@ impl<'a> ShardAuditor<'a> {
             Item::Message(message) | Item::KeyedMessage(message, _) | Item::Spawn(message, _) => {
                 message.reply.into_iter().for_each(|reply| self.graph.add_resolver(reply.promise));
             }
+            Item::Receipt(promise) => self.graph.add_fact(Node::Promise(peer, promise), Fact::HasReceipt),
             Item::Settle(promise, Ok(value))
-                if promise.shard == peer && self.may_be_receipt(promise, &value) =>
+                if promise.shard == peer && self.may_be_old_receipt(promise, &value) =>
             {
                 self.graph.add_fact(Node::Promise(peer, promise), Fact::HasReceipt);
             }
@@ -430,9 +431,11 @@ impl<'a> ShardAuditor<'a> {
         }
     }
 
-    /// A receipt is `null`, and fulfils a promise that a session has no name for.
-    fn may_be_receipt(&self, promise: PromiseId, value: &Value<Identity>) -> bool {
+    /// Format version 3 sent a receipt as the outcome `null` of a promise that a session has no name for.
+    fn may_be_old_receipt(&self, promise: PromiseId, value: &Value<Identity>) -> bool {
         *value == Value::null()
+            && (self.read_row(promise.shard, OrderingSwitchKey(())))
+                .is_some_and(|switch| switch.is_older(promise.epoch))
             && (self.read_row(promise.shard, PromiseKey(promise)))
                 .is_some_and(|row| row.creator.is_none())
     }

@@ -114,14 +114,19 @@ fn each_kind_of_wrong_row_is_named() {
     assert_eq!(rows.run_audit(usize::MAX).mismatches, expected);
 }
 
-/// The mismatches of an unnamed pending promise, to which another shard has queued two equal outcomes.
-fn audit_duplicate_settlement(value: &Value<Identity>) -> Vec<String> {
-    let promise = PromiseId { shard: SHARD, is_monitor: false, epoch: 1, counter: 1 };
+const PROMISE: PromiseId = PromiseId { shard: SHARD, is_monitor: false, epoch: 1, counter: 1 };
+
+/// The mismatches of the unnamed pending [`PROMISE`], to which another shard has queued `null` and then `item`.
+/// With `is_converted`, format version 3 created it.
+fn audit_second_settlement(item: Item, is_converted: bool) -> Vec<String> {
     let [mut rows, mut peer_rows] = [(); 2].map(|()| Rows::from_graph(&[]));
-    rows.put_row(PromiseKey(promise), Promise::default());
-    for index in 0..2 {
-        let key = FlowItemKey(HOLDER, SHARD, Destination::Results(HOLDER), index);
-        peer_rows.put_row(key, Item::Settle(promise, Ok(value.clone())));
+    rows.put_row(PromiseKey(PROMISE), Promise::default());
+    if is_converted {
+        let switch = crate::ordering::OrderingSwitch { last_epoch: 1, has_all_dependencies: true };
+        rows.put_row(OrderingSwitchKey(()), switch);
+    }
+    for (index, item) in (0..).zip([Item::Settle(PROMISE, Ok(Value::null())), item]) {
+        peer_rows.put_row(FlowItemKey(HOLDER, SHARD, Destination::Results(HOLDER), index), item);
     }
     let tables = [rows, peer_rows].map(|rows| {
         let mut table = AuditScratch::default().table;
@@ -136,19 +141,16 @@ fn audit_duplicate_settlement(value: &Value<Identity>) -> Vec<String> {
 
 #[test]
 fn duplicate_settlement_is_a_second_resolver() {
-    let mismatches = audit_duplicate_settlement(&Value { body: vec![1], slots: Vec::new() });
-    assert!(matches!(&mismatches[..], [text] if text.ends_with("=2")), "{mismatches:?}");
+    for value in [Value::null(), Value { body: vec![1], slots: Vec::new() }] {
+        let mismatches = audit_second_settlement(Item::Settle(PROMISE, Ok(value)), false);
+        assert!(matches!(&mismatches[..], [text] if text.ends_with("=2")), "{mismatches:?}");
+    }
 }
 
-// known issue: Other defects
-// trigger: Another bug gives a session's unnamed promise a second resolver, and a `null` outcome is
-//   in transit to it
-// effect: `recount` takes that outcome for an early receipt, and [reports no
-//   mismatch](journal/bugs/recount-misreads-receipt.md).
-// avoid: No such bug is known.
 #[test]
-#[should_panic(expected = "a duplicate null settlement has mismatches=[]")]
-fn expected_failure_of_duplicate_null_settlement_as_a_second_resolver() {
-    let mismatches = audit_duplicate_settlement(&Value::null());
-    assert_eq!(mismatches.len(), 1, "a duplicate null settlement has mismatches={mismatches:?}");
+fn early_receipt_of_either_format_is_no_second_resolver() {
+    let old_receipt = Item::Settle(PROMISE, Ok(Value::null()));
+    for (item, is_converted) in [(Item::Receipt(PROMISE), false), (old_receipt, true)] {
+        assert_eq!(audit_second_settlement(item, is_converted), Vec::<String>::new());
+    }
 }

@@ -62,7 +62,7 @@ pub enum Item {
     Backlog(BacklogReport),
     /// Only format version 3 sent this.
     Confirmation(PromiseId, Confirmation),
-    /// Requests a `Settle` of the sender's `receipt` if the receiver's `target` is unsettled.
+    /// Requests a `Receipt` of the sender's `receipt` if the receiver's `target` is unsettled.
     ReceiptQuery {
         target: PromiseId,
         receipt: PromiseId,
@@ -90,6 +90,8 @@ pub enum Item {
     SenderAnswer(HolderId, SenderFlushId, Vec<ShardId>),
     /// The sender has applied this many of the `Rejections` of a component of the receiver.
     RejectionReceipt(HolderId, u64),
+    /// Answers a `ReceiptQuery`. Unlike a `Settle` it uses no resolver, which the waiting message keeps.
+    Receipt(PromiseId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -158,6 +158,7 @@ impl Kernel {
             Item::Origin(promise, origin) => self.set_origin(promise, origin),
             Item::Rejections(page) => self.queue_rejections(*page),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
+            Item::Receipt(promise) => self.settle_promise(promise, Ok(vatwork_abi::Value::null())),
             Item::ReceiptQuery { target, receipt } => self.answer_receipt_query(target, receipt),
             Item::Decrement(identity) => {
                 self.adjust_exported_count(&identity, -1);

@@ -64,7 +64,7 @@ impl Kernel {
         if target.shard != self.shard {
             self.send_item(target.shard, Item::ReceiptQuery { target, receipt });
         } else if receipt.shard != self.shard {
-            self.send_item(receipt.shard, Item::Settle(receipt, Ok(Value::null())));
+            self.send_item(receipt.shard, Item::Receipt(receipt));
         } else {
             self.settle_promise(receipt, Ok(Value::null()));
         }
