@@ -1,8 +1,8 @@
-# The testkit does not limit CPU time
+# The testkit did not limit CPU time
 
 - **Found by:** a model acting as a tester.
 - **How it showed:** A `start` within its fuel but over 150 ms of CPU time passed in the testkit, and every cluster refused it.
-- **Cause:** The testkit's thread clock is constant.
-- **Fix:** None. A real clock would make a test depend on its machine, and the testkit guarantees the same result on every run. The cluster's refusal changes nothing, and a dry run shows it.
-- **Test:** `connectors/testkit_ignores_cpu_limit`, which is expected to fail.
-- **Cost:** None.
+- **Cause:** The testkit's thread clock was constant.
+- **Fix:** The clock counts the guest's slices that make no syscall. The thread's whole CPU time would refuse starts that a node accepts, because a project's tests run an unoptimized kernel. Syscalls have their own limit.
+- **Test:** `connectors/testkit_ignores_cpu_limit`.
+- **Cost:** A test whose `start` computes for about 150 ms now depends on its machine, as that upgrade does. `TestCluster::with_cpu_clock` takes a constant clock.

@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Other defects
-# trigger: An upgrade's `start` is within its fuel, but over its CPU time
-# effect: The testkit accepts the upgrade, and a cluster refuses it.
-# avoid: Run `upgrade --dry-run` on a cluster.
+# test: pass
 """The testkit and a cluster must agree on whether an upgrade with a slow `start` is accepted.
 
 The `start` stays within its fuel and exceeds its CPU time. The control does a hundredth of the work.

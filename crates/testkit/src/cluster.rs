@@ -18,6 +18,7 @@ use vatwork_types::{
 };
 
 use crate::{
+    guest_clock::read_guest_time,
     injection::Injection,
     session::Session,
     shard::{LeaderFactory, Shard},
@@ -70,6 +71,11 @@ impl TestCluster {
     }
 
     pub fn with_config(shard_count: u32, config: KernelConfig) -> Self {
+        Self::with_cpu_clock(shard_count, config, read_guest_time)
+    }
+
+    /// `read_thread_cpu_time` limits each upgrade's `start`. With a constant clock, only its fuel does.
+    pub fn with_cpu_clock(shard_count: u32, config: KernelConfig, read_thread_cpu_time: fn() -> Duration) -> Self {
         assert!(shard_count > 0, "shard_count must be at least 1");
         let trace = TraceBuffer::default();
         let engine = TracingEngine::new(WasmtimeEngine::new(MODULE_CACHE.clone()), trace.clone());
@@ -80,6 +86,7 @@ impl TestCluster {
                     max_slice_event_count: 1,
                     max_idle_timeout_s: u32::MAX,
                     session_quota_bytes: u64::MAX,
+                    read_thread_cpu_time,
                     ..config
                 },
                 engine: Rc::new(engine),

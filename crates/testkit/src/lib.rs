@@ -23,6 +23,7 @@ mod backup;
 mod calls;
 mod cluster;
 mod faults;
+mod guest_clock;
 mod injection;
 mod inspection;
 mod lifecycle;

@@ -10,7 +10,7 @@ use vatwork_types::engine::{
     SyscallHandler,
 };
 
-use crate::TestCluster;
+use crate::{TestCluster, guest_clock::TimedExecution};
 
 /// One execution of a delivery, whether or not it finished or committed.
 #[derive(Clone, Debug)]
@@ -71,14 +71,18 @@ impl GuestModule for Tracing<Rc<dyn GuestModule>, TraceBuffer> {
     }
 
     fn begin_execution(&self, input: Vec<u8>, limits: ExecutionLimits) -> Box<dyn Execution> {
-        let Some(traces) = &mut *self.destination.borrow_mut() else {
-            return self.inner.begin_execution(input, limits);
-        };
-        let delivery = postcard::from_bytes(&input).expect("the kernel encodes a Delivery");
-        let trace = DeliveryTrace { delivery, syscalls: Vec::new(), fuel_used: None };
-        let trace = Rc::new(RefCell::new(trace));
-        traces.push(trace.clone());
-        Box::new(Tracing::new(self.inner.begin_execution(input, limits), trace))
+        let trace = self.destination.borrow_mut().as_mut().map(|traces| {
+            let delivery = postcard::from_bytes(&input).expect("the kernel encodes a Delivery");
+            let trace = DeliveryTrace { delivery, syscalls: Vec::new(), fuel_used: None };
+            let trace = Rc::new(RefCell::new(trace));
+            traces.push(trace.clone());
+            trace
+        });
+        let execution: Box<dyn Execution> = Box::new(TimedExecution(self.inner.begin_execution(input, limits)));
+        match trace {
+            Some(trace) => Box::new(Tracing::new(execution, trace)),
+            None => execution,
+        }
     }
 }
 

@@ -62,7 +62,7 @@ thread_local! {
 /// A cluster whose CPU clock advances by `SLICE_CPU_TIME` at each reading.
 pub fn create_timed_cluster() -> TestCluster {
     let read_thread_cpu_time = || CPU_TIME.replace(CPU_TIME.get() + SLICE_CPU_TIME.get());
-    TestCluster::with_config(1, KernelConfig { read_thread_cpu_time, ..KernelConfig::default() })
+    TestCluster::with_cpu_clock(1, KernelConfig::default(), read_thread_cpu_time)
 }
 
 struct Table {
