@@ -6,6 +6,6 @@ Seventeen rejections without a permit mark the caller as one that multiplies its
 
 A handler now earns its permit if it makes only one watcher or message to itself, however many calls it makes.
 
-**Open:** the first rejection of each new loop still has no permit. If a handler that already backs off by 1 s starts 20 loops, the last one waits 19 s, once. At that point the kernel cannot tell it from a handler that multiplies its retries.
+**A stated limit:** the first rejection of each new loop still has no permit. If a handler that already backs off by 1 s starts 20 loops, the last one waits 19 s, once. At that point the kernel cannot tell it from a handler that multiplies its retries.
 
-Tests: `backoffs_of_loops_that_join_two_calls_do_not_add_up`, `known/constant_retry_loops_accumulate_backoff`, and the expected failure with `--bystander`.
+Tests: `backoffs_of_loops_that_join_two_calls_do_not_add_up`, `known/constant_retry_loops_accumulate_backoff`, and `loops_that_a_handler_starts_in_back_off_begin_one_each_second_and_then_keep_their_rate`.

@@ -6,5 +6,5 @@
 - **Fix:** None; the limit is now stated. A first argument held that telling a chain from a cycle needs every visited promise. Another model pointed out that Brent's method needs one saved ID beside the count. The count also bounds the recursion and the work of forwarding one message.
 - **Failed attempt:** A side table held the state of Brent's method, and a message yielded every 64 promises, at the front of its sender's backlog. A tester found that [a failover reordered such messages](long-chain-failover-order.md), and that they [held every timer of the shard](long-chain-holds-timers.md). Both are worse than a rejection, so it was undone. Another attempt must store the position in the backlog, and let unrelated timers pass.
 - **A design without yields, not built:** Stored disjoint sets of promises, united by rank at each fulfilment, would give a chain's end in logarithmic time and show a cycle at once. Their nodes would need counts of their own, existing chains a conversion, and a message that skips a promise would still have to follow its sender's messages there.
-- **Test:** `connectors/promise_chain_limit`, which is expected to fail.
+- **Test:** `connectors/promise_chain_limit` checks both sides of the limit.
 - **Cost:** None.

@@ -14,7 +14,7 @@ The new test then showed that the empty voter, in term 0, confirmed the bootstra
 unable to form in 12 of 1,900 random seeds, so the voter starts in term 1 instead.
 
 **Not fixable.** A follower holds the demotion of a dead voter but has not learned that it committed, and the leader's disk is lost. The follower cannot tell this from a group in which the
-other two overwrote that entry and went on. Two of three voters are then faulty, and the group waits for the dead node or for `force-recover` (`replication/disk_loss_during_demotion`). If the demoted voter runs, the group recovers by itself.
+other two overwrote that entry and went on. Two of three voters are then faulty, and the group waits for the dead node or for `force-recover` (`group_that_loses_a_disk_while_it_demotes_a_dead_voter_waits_only_until_that_returns`). If the demoted voter runs, the group recovers by itself.
 A second model checked this by reading. Another rule for committing a demotion could at most shorten the window: until the follower has the entry, the same two faults stop any group of three.
 
 **Cost.** If the intact voter restarts before the other has caught up, it needs `vouch`.

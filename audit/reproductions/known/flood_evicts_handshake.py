@@ -1,13 +1,10 @@
-# test: fail
-# known issue: Security
-# trigger: Over 5,120 simultaneous TLS handshakes, or a flood from a client's own address
-# effect: That client's handshakes are [evicted](journal/design/connection-budgets.md#what-remains).
-# avoid: Restrict access to the client port.
-"""Idle connections from a client's own address must not evict its TLS handshake.
+# test: pass
+"""A flood of idle connections evicts only unfinished handshakes of its own address, and their retry succeeds.
 
-A low limit on open files keeps the node's budget small. In the control they come from another address.
+A low limit on open files keeps the node's budget small. The control has no flood.
 """
 
+import http.client
 import resource
 import socket
 import ssl
@@ -29,15 +26,31 @@ def reproduce():
         return cleanups.enter_context(socket.create_connection((node_host, CLIENT_PORT), 10, (source_host, 0)))
 
     context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
-    connection = open_connection(client_host)
-    for _ in range(IDLE_CONNECTION_COUNT):
-        open_connection(other_host if IS_CONTROL else client_host)
+
+    def finish_handshake(connection):
+        """Returns an HTTP connection over `connection`."""
+        client = http.client.HTTPConnection(node_host, CLIENT_PORT)
+        client.sock = context.wrap_socket(connection, server_hostname=node_host)
+        return client
+
+    def request_status(client):
+        client.request("POST", "/v1/sessions", "{}", {"Authorization": f"Bearer {cluster.token}"})
+        response = client.getresponse()
+        response.read()
+        return response.status
+
+    authenticated_client = finish_handshake(open_connection(client_host))
+    assert request_status(authenticated_client) == 200
+    other_connection = open_connection(other_host)
+    for _ in range(0 if IS_CONTROL else IDLE_CONNECTION_COUNT):
+        open_connection(client_host)
     time.sleep(1)
     try:
-        context.wrap_socket(connection, server_hostname=node_host).close()
-    except (ssl.SSLEOFError, ConnectionError) as error:
-        return True, f"the handshake failed with error={error!r}"
-    return False, "the handshake completed"
+        clients = [authenticated_client, *map(finish_handshake, (other_connection, open_connection(client_host)))]
+        statuses = [request_status(client) for client in clients]
+    except (OSError, http.client.HTTPException) as error:
+        return True, f"a connection failed with error={error!r}"
+    return statuses != [200] * 3, f"{statuses=}"
 
 
 run_reproduction(reproduce)

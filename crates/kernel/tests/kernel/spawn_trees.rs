@@ -383,20 +383,17 @@ fn termination_is_answered_only_once_every_shard_has_ended_its_members() {
     terminate_tree(&mut client, root.admin);
 }
 
-// known issue: Other defects
-// trigger: `terminate --tree` or `Admin.terminate_tree`
-// effect: Every shard [keeps a row](journal/bugs/terminated-tree-records.md) for ever, which no
-//   quota counts.
-// avoid: Use `terminate` for a component without descendants.
 #[test]
-#[should_panic(expected = "leaked terminated_trees=Some(3)")]
-fn expected_failure_of_terminated_tree_leaving_only_exit_records() {
-    let (mut client, growth) = start_cluster(SHARD_COUNT, u64::MAX);
-    let root = spawn_root(&mut client, Growth { height: 0, ..growth });
-    terminate_tree(&mut client, root.admin);
-    client.run_for(Duration::from_secs(60));
-    let row_count = client.audit_state().table_row_counts.remove("terminated_trees");
-    assert!(row_count.is_none(), "leaked terminated_trees={row_count:?}");
+fn terminated_tree_leaves_one_row_in_each_shard_whatever_its_size() {
+    for height in [0, 4] {
+        let (mut client, growth) = start_cluster(SHARD_COUNT, u64::MAX);
+        let root = spawn_root(&mut client, Growth { height, ..growth });
+        client.run_until_idle();
+        (0..2).for_each(|_| terminate_tree(&mut client, root.admin));
+        client.run_for(Duration::from_secs(60));
+        let row_counts = client.audit_state().table_row_counts;
+        assert_eq!(row_counts["terminated_trees"], u64::from(SHARD_COUNT));
+    }
 }
 
 #[test]

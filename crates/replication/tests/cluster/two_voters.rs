@@ -126,6 +126,44 @@ fn group_survives_one_wiped_disk_at_any_time_of_a_demotion() {
     wipe_voters_during_change(3, &[1, 2]);
 }
 
+/// Until the follower has applied its demotion and removal, the dead voter and the wiped one are two of its three.
+#[test]
+fn group_that_loses_a_disk_while_it_demotes_a_dead_voter_waits_only_until_that_returns() {
+    let start_demotion = || {
+        let mut cluster = Cluster::start(3, 3);
+        cluster.commit_writes(10);
+        cluster.crash_node(NODE_3);
+        cluster.commit_writes(10);
+        cluster.set_target_nodes(SHARD, create_node_set([1, 2]));
+        cluster.wait_until(|cluster| cluster.now_ms % HEARTBEAT_INTERVAL_MS == 0);
+        cluster
+    };
+    let is_removed = |cluster: &Cluster, node| {
+        let status = cluster.get_status(node);
+        !status.voters.contains(&NODE_3) && !status.learners.contains(&NODE_3)
+    };
+    let duration_ms = start_demotion()
+        .wait_until(|cluster| is_removed(cluster, NODE_1) && is_removed(cluster, NODE_2));
+    let mut wait_count = 0;
+    for delay_ms in 0..=duration_ms {
+        let mut cluster = start_demotion();
+        cluster.run_for_ms(delay_ms);
+        let leader = cluster.find_leader().expect("two voters run");
+        cluster.crash_node(leader);
+        // Its last packets arrive.
+        cluster.run_for_ms(50);
+        let is_known = is_removed(&cluster, if leader == NODE_1 { NODE_2 } else { NODE_1 });
+        restart_wiped(&mut cluster, leader);
+        cluster.run_for_ms(5000);
+        assert_eq!(cluster.find_leader().is_some(), is_known, "delay_ms={delay_ms}");
+        wait_count += u64::from(!is_known);
+        cluster.start_node(NODE_3);
+        cluster.commit_writes(3);
+        cluster.wait_until_converged();
+    }
+    assert!((1..=duration_ms).contains(&wait_count), "wait_count={wait_count}");
+}
+
 #[test]
 fn group_survives_one_wiped_disk_at_any_time_of_a_move() {
     wipe_voters_during_change(2, &[2, 3]);

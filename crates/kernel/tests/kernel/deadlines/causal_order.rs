@@ -689,7 +689,7 @@ impl Scenario {
     fn spawn_retrying_escrow(&mut self, call_count: usize) {
         let manifest = create_manifest(&METHODS, &["record", "retry"], 1);
         self.module = self.client.engine.register_module(manifest, move |guest, event| {
-            let (Slot(target), attempt_index, loop_count): (Slot, u32, u32) = match event {
+            let (Slot(target), attempt_index, loop_count): (Slot, i32, u32) = match event {
                 Event::Message { method, .. } if method == "hold" => {
                     return Ok(Completion::Abort(Failure { error: to_value(()), causes: vec![] }));
                 }
@@ -735,6 +735,21 @@ fn error_backs_off_until_a_proof_arrives_but_not_a_timer() {
         scenario.client.run_for(Duration::from_millis(300));
         assert_eq!(read_log(&mut scenario.client, root)[attempt_count..], ["3", "1", "2"]);
     }
+}
+
+#[test]
+fn loops_that_a_handler_starts_in_back_off_begin_one_each_second_and_then_keep_their_rate() {
+    const LOOP_COUNT: u64 = 20;
+    let mut scenario = Scenario::new();
+    scenario.spawn_retrying_escrow(2);
+    let callee = scenario.spawn_peer(2).root;
+    // The back-off has reached 1 s when the 14th rejection starts the loops.
+    scenario.call(scenario.escrow.root, "retry", (callee, -12, LOOP_COUNT));
+    scenario.client.run_for(Duration::from_secs(LOOP_COUNT + 4));
+    let initial_count = scenario.client.get_statistics(1).notification_count;
+    scenario.client.run_for(Duration::from_secs(3));
+    let attempt_count = scenario.client.get_statistics(1).notification_count - initial_count;
+    assert!((2 * LOOP_COUNT + 1..=3 * LOOP_COUNT).contains(&attempt_count), "attempt_count={attempt_count}");
 }
 
 #[test]

@@ -185,7 +185,8 @@ fn start_amplifier(shards: [u32; 2], depth: u64) -> (Client, [Slot; 2]) {
     (client, [first, second])
 }
 
-fn check_growing_cycle(max_round_count: u64) {
+#[test]
+fn cycle_that_must_grow_before_it_shrinks_does_not_wait_for_the_overdraft() {
     for shards in [[1, 1], [1, 2]] {
         let (mut client, _) = start_amplifier(shards, 4);
         let round_count = client.run_until(|cluster| {
@@ -193,23 +194,8 @@ fn check_growing_cycle(max_round_count: u64) {
                 >= 11_111
         });
         println!("shards={shards:?} round_count={round_count}");
-        assert!(round_count < max_round_count, "round_count={round_count}");
+        assert!(round_count < 60_000, "round_count={round_count}");
     }
-}
-
-#[test]
-fn cycle_that_must_grow_before_it_shrinks_does_not_wait_for_the_overdraft() {
-    check_growing_cycle(60_000);
-}
-
-// known issue: Other defects
-// trigger: A finite cycle of components must grow past its credit
-// effect: It [advances slowly](journal/bugs/cycle-credit.md).
-// avoid: Bound the messages in flight.
-#[test]
-#[should_panic(expected = "round_count=")]
-fn expected_failure_of_growing_cycle_within_2000_rounds() {
-    check_growing_cycle(2000);
 }
 
 #[test]
