@@ -200,7 +200,7 @@ open bugs.
 - [Converting an old backup exposes its rows](bugs/conversion-exposes-archive.md)
 - [A costly error suspends its watcher](bugs/costly-error-suspends.md)
 - [A callee's answer suspends its watcher](bugs/costly-result-suspends.md)
-- [A credit cycle through a promise is not detected](bugs/credit-cycle-through-promise.md)
+- [A credit cycle through a promise was not detected](bugs/credit-cycle-through-promise.md)
 - [A backup's read got no answer when the capture's node died](bugs/cut-holder-loses-request.md)
 - [A node that was cut off held HTTP calls without an answer](bugs/cut-off-node-holds-http.md)
 - [Cycles crawled on the overdraft](bugs/cycle-credit.md)
@@ -488,7 +488,7 @@ open bugs.
 - [A takeover hid the fence from a waiting process](bugs/takeover-hides-fence.md)
 - [Every shard keeps a row for each terminated tree](bugs/terminated-tree-records.md)
 - [Termination drops a failed handler that is queued](bugs/termination-drops-failed-handler.md)
-- [The testkit does not limit CPU time](bugs/testkit-cpu-limit.md)
+- [The testkit did not limit CPU time](bugs/testkit-cpu-limit.md)
 - [The testkit skipped the first points of an upgrade](bugs/testkit-upgrade-points.md)
 - [Two more forced recoveries fence voters that have not diverged](bugs/third-force-fences-ancestor.md)
 - [A `force-recover` took effect long after its timeout](bugs/timed-out-force-recover.md)

@@ -66,11 +66,12 @@ async def run_deadlines_under_load(context: Context) -> None:
 
 @register_scenario("clients")
 async def run_http_order_failover(context: Context) -> None:
-    """Sequential sends to a suspended component vary their node, token, key and session, across leader faults."""
+    """One client's sequential sends to a suspended component vary their node, token, key and session, across faults."""
     await context.set_up(3, shard_count=3)
     cluster, workload, generator = context.cluster, context.workload, context.generator
-    token = (await cluster.run_command("token", "create", "web", "--root", "recorder-1")).stdout.strip()
-    second_http = HttpClient(cluster, token)
+    first_token = min(await cluster.query_json("token", "list"), key=lambda token: token["id"])
+    token = await cluster.query_json("token", "create", "operator", "--operator", "--replaces", first_token["id"])
+    second_http = HttpClient(cluster, token["token"])
     routes = [(http, "components/recorder-1") for http in (workload.http, second_http)]
     for neighbor in workload.shards:  # One session in each shard.
         response = await workload.http.send_expecting_success("sessions", {"component": neighbor})

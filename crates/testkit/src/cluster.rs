@@ -75,7 +75,11 @@ impl TestCluster {
     }
 
     /// `read_thread_cpu_time` limits each upgrade's `start`. With a constant clock, only its fuel does.
-    pub fn with_cpu_clock(shard_count: u32, config: KernelConfig, read_thread_cpu_time: fn() -> Duration) -> Self {
+    pub fn with_cpu_clock(
+        shard_count: u32,
+        config: KernelConfig,
+        read_thread_cpu_time: fn() -> Duration,
+    ) -> Self {
         assert!(shard_count > 0, "shard_count must be at least 1");
         let trace = TraceBuffer::default();
         let engine = TracingEngine::new(WasmtimeEngine::new(MODULE_CACHE.clone()), trace.clone());

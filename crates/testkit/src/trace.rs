@@ -78,7 +78,8 @@ impl GuestModule for Tracing<Rc<dyn GuestModule>, TraceBuffer> {
             traces.push(trace.clone());
             trace
         });
-        let execution: Box<dyn Execution> = Box::new(TimedExecution(self.inner.begin_execution(input, limits)));
+        let execution: Box<dyn Execution> =
+            Box::new(TimedExecution(self.inner.begin_execution(input, limits)));
         match trace {
             Some(trace) => Box::new(Tracing::new(execution, trace)),
             None => execution,

@@ -416,7 +416,9 @@ impl<'a> ShardAuditor<'a> {
             Item::Message(message) | Item::KeyedMessage(message, _) | Item::Spawn(message, _) => {
                 message.reply.into_iter().for_each(|reply| self.graph.add_resolver(reply.promise));
             }
-            Item::Receipt(promise) => self.graph.add_fact(Node::Promise(peer, promise), Fact::HasReceipt),
+            Item::Receipt(promise) => {
+                self.graph.add_fact(Node::Promise(peer, promise), Fact::HasReceipt)
+            }
             Item::Settle(promise, Ok(value))
                 if promise.shard == peer && self.may_be_old_receipt(promise, &value) =>
             {

@@ -60,7 +60,9 @@ impl Kernel {
                 })?;
                 self.validate_received_message(message)
             }
-            Item::KeyRefusal(promise, _) | Item::Receipt(promise) => self.validate_resolvable(*promise),
+            Item::KeyRefusal(promise, _) | Item::Receipt(promise) => {
+                self.validate_resolvable(*promise)
+            }
             Item::Spawn(request, ancestry) => {
                 let is_valid = request.target == Identity::Spawner && ancestry.is_valid();
                 require_condition(is_valid, || format!("{ancestry:?} belongs to no valid spawn"))?;

@@ -137,7 +137,8 @@ impl Meter<'_> {
                 };
                 let length = row.messages.end - row.messages.start;
                 // Its decider can wait for any message, even one that has yet to be sent.
-                let wait_chain = if row.outcome.is_none() { WaitChain::ALL } else { WaitChain::EMPTY };
+                let wait_chain =
+                    if row.outcome.is_none() { WaitChain::ALL } else { WaitChain::EMPTY };
                 QueueSize { wait_chain, ..self.estimate_size(length, message_bytes) }
             }
             Sink::Notifications => {

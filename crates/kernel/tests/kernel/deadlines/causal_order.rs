@@ -749,7 +749,10 @@ fn loops_that_a_handler_starts_in_back_off_begin_one_each_second_and_then_keep_t
     let initial_count = scenario.client.get_statistics(1).notification_count;
     scenario.client.run_for(Duration::from_secs(3));
     let attempt_count = scenario.client.get_statistics(1).notification_count - initial_count;
-    assert!((2 * LOOP_COUNT + 1..=3 * LOOP_COUNT).contains(&attempt_count), "attempt_count={attempt_count}");
+    assert!(
+        (2 * LOOP_COUNT + 1..=3 * LOOP_COUNT).contains(&attempt_count),
+        "attempt_count={attempt_count}"
+    );
 }
 
 #[test]

@@ -38,7 +38,11 @@ fn check_stream_stalls(client: &mut Client, target: Slot) -> Slot {
     check_stream_stalls_within(client, target, CREDIT_BYTES..4 * CREDIT_BYTES)
 }
 
-fn check_stream_stalls_within(client: &mut Client, target: Slot, expected_bytes: Range<u64>) -> Slot {
+fn check_stream_stalls_within(
+    client: &mut Client,
+    target: Slot,
+    expected_bytes: Range<u64>,
+) -> Slot {
     let (producer, other_target) = (spawn_producer(client, 1).root, client.spawn_service(1).root);
     client.call_method::<()>(producer, "produce", create_endless_stream(target));
     for _ in 0..40 {
@@ -47,10 +51,7 @@ fn check_stream_stalls_within(client: &mut Client, target: Slot, expected_bytes:
         assert_eq!(count_call_rounds(client, producer, "produce_elsewhere", stream), 1);
     }
     let queued_bytes = client.inspect_owner(producer).storage.queued_bytes;
-    assert!(
-        expected_bytes.contains(&queued_bytes),
-        "queued_bytes={queued_bytes}"
-    );
+    assert!(expected_bytes.contains(&queued_bytes), "queued_bytes={queued_bytes}");
     client.audit_state();
     producer
 }
