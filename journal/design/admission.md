@@ -24,6 +24,8 @@ One special case stays: a new leader treats a long queue as overloaded at once, 
 
 ## Downstream
 
+[Entry points](entry-points.md) have since replaced these levels.
+
 A component's message that the rule would have refused sends a *level* back: this method of this component is refused for so long. While a shard has levels it records which
 methods and handlers send to them, and which methods schedule those handlers. Without levels that costs one comparison for each delivery.
 

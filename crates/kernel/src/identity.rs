@@ -6,9 +6,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, NameKind, Outcome, Rejection, Value};
-use vatwork_types::{ComponentId, Epoch, ShardId, TokenId, TraceId};
+use vatwork_types::{ComponentId, Epoch, ShardId, TokenId};
 
 use crate::{
+    flow_control::downstream::Trace,
     location::get_location,
     names::get_root_name,
     quota::payers::Payer,
@@ -360,7 +361,7 @@ pub struct Message {
     pub arguments: Value<Identity>,
     /// `None` for a one-way message.
     pub reply: Option<Resolver>,
-    pub trace: TraceId,
+    pub trace: Trace,
     /// Set if the message responds to a rejection.
     pub retry: RetryChain,
     /// How many target promises have forwarded this message. Redelivery to an `Admin` sets it too.
@@ -377,7 +378,7 @@ impl Message {
         target: Identity,
         method: String,
         arguments: Value<Identity>,
-        trace: TraceId,
+        trace: Trace,
     ) -> Self {
         let (payer, reply, retry, forward_count, preceding_notification_end) = Default::default();
         Self {

@@ -45,8 +45,8 @@ pub const REJECTION_PAGE_LENGTH: u64 = 64;
 const _: () = assert!(RETRY_WINDOW_LENGTH >= 64 * REJECTION_PAGE_LENGTH);
 /// Admission refuses a method for at most this long before it lets a call measure its queues again.
 pub const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(1);
-/// For how long a method that has sent to an overloaded queue is expected to do so again.
-pub const FEEDER_LIFETIME: Duration = Duration::from_secs(10);
+/// For how long an entry point whose work has reached an overloaded queue is expected to do so again.
+pub const ROUTE_LIFETIME: Duration = Duration::from_secs(10);
 /// A new leader treats a queue of this length as overloaded from the start.
 pub const MIN_INHERITED_QUEUE_LENGTH: u64 = 256;
 /// What a stored message adds to a call's `QueueState::byte_count`: for being in the call's target,
@@ -59,7 +59,7 @@ pub const EARLY_REQUEST_NS: u64 = 100_000;
 pub const EARLY_REQUEST_BYTE_NS: u64 = 50;
 pub const MAX_REQUEST_CREDIT_NS: u64 = 32 * EARLY_REQUEST_NS;
 
-const _: () = assert!(FEEDER_LIFETIME.as_millis() > 2 * MAX_REFUSAL_DURATION.as_millis());
+const _: () = assert!(ROUTE_LIFETIME.as_millis() > 2 * MAX_REFUSAL_DURATION.as_millis());
 /// Each sender with this many messages in an inbox shares that inbox's credits with the others.
 pub const MIN_SHARING_LANE_LENGTH: u64 = 8;
 pub const INBOX_CREDIT_COUNT: u64 = 4;

@@ -73,6 +73,8 @@ impl Description {
             for words @ (old_word, new_word) in old_layout.split(' ').zip(new_layout.split(' ')) {
                 match (old.types.get(old_word), self.types.get(new_word)) {
                     (None, None) if old_word == new_word => {}
+                    // Both are varints, with the same bytes for every `u64`.
+                    (None, None) if words == ("u64", "u128") => {}
                     (Some(_), Some(_)) if !compared_types.insert(words) => {}
                     (Some(old_type), Some(new_type)) if old_type.is_enum == new_type.is_enum => {
                         new_type.check_members(old_type).map_err(|e| format!("{old_word} {e}"))?;

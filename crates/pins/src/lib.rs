@@ -190,6 +190,14 @@ mod tests {
     }
 
     #[test]
+    fn wider_varint_is_compatible_unless_the_older_build_still_runs() {
+        let pins =
+            trace_variants!(Stop, Send { sequence: u64, count: u128 }, Nested(Box<Changed>, bool));
+        assert_eq!(list_problems(&pins, false), [""; 0]);
+        assert_eq!(list_problems(&pins, true).len(), 1);
+    }
+
+    #[test]
     fn every_other_change_needs_a_conversion() {
         for mut pins in [
             trace_variants!(Stop, Send { count: u64, sequence: u64 }, Nested(Box<Changed>, bool)),

@@ -11,8 +11,9 @@ use crate::{ComponentId, MonotonicTime};
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// A queue is overloaded if its backlog does not shrink in two consecutive periods of this length.
 const OBSERVATION_PERIOD: Duration = Duration::from_millis(500);
-/// A period ends after a quarter of that if the backlog would take longer than this to clear.
-const MAX_BURST_DELAY: Duration = Duration::from_secs(4);
+/// A period ends after a quarter of that if the backlog would take longer than this to clear. At three times
+/// the capacity, no admitted call then waits for much more than a second.
+const MAX_BURST_DELAY: Duration = Duration::from_millis(750);
 /// A backlog shrinks if it loses at least one entry for this many departures.
 const MAX_DEPARTURES_PER_SHRINK: u64 = 20;
 /// An overload ends this long after its last excessive delay, since clients return gradually.
@@ -199,11 +200,16 @@ mod tests {
     }
 
     #[test]
-    fn growing_backlog_is_an_overload_from_one_second_until_three_after_it_is_gone() {
+    fn growing_backlog_is_an_overload_from_a_second_of_work_until_three_seconds_after_it_is_gone() {
         let count_arrivals = |time_ms| if time_ms < 2000 { 3 } else { time_ms % 2 };
         let times_ms = list_overloaded_times_ms(0..0, count_arrivals);
-        assert!((1000..=1050).contains(&times_ms[0]), "time_ms={}", times_ms[0]);
+        assert!((500..=525).contains(&times_ms[0]), "time_ms={}", times_ms[0]);
         assert!((12_790..12_810).contains(times_ms.last().unwrap()), "{:?}", times_ms.last());
+    }
+
+    #[test]
+    fn slowly_growing_backlog_is_an_overload_a_second_after_its_delay_became_excessive() {
+        assert_eq!(list_overloaded_times_ms(0..0, |time_ms| 1 + time_ms % 2)[0], 1201);
     }
 
     #[test]

@@ -23,7 +23,7 @@ MIN_PRUNED_WINDOW_COUNT = 64
 MAX_QUEUE_DELAY_S = 0.1
 OBSERVATION_PERIOD_S = 0.5
 # A period ends after a quarter of that if the backlog would take longer than this to clear.
-MAX_BURST_DELAY_S = 4.0
+MAX_BURST_DELAY_S = 0.75
 MAX_DEPARTURES_PER_SHRINK = 20
 OVERLOAD_EXPIRY_S = 3.0
 CLIENT_OVERLOAD = Overload("client_queue")

@@ -12,7 +12,10 @@ use super::{
     flows::Destination,
 };
 use crate::{
-    flow_control::downstream::{Level, LevelKey},
+    flow_control::{
+        admission::Refusal,
+        downstream::{EntryPoint, QueueId},
+    },
     identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
     lifecycle::rejections::RejectionPage,
     ordering::{
@@ -217,7 +220,7 @@ pub struct Signals {
     /// Requests elements of `queue_sizes`, each for messages of the given size.
     pub size_queries: BTreeMap<(HolderId, Sink), u64>,
     /// See [`crate::flow_control::downstream`].
-    pub levels: BTreeMap<LevelKey, Level>,
+    pub refusals: BTreeMap<(EntryPoint, QueueId), Refusal>,
     pub trees: Vec<TreeSignal>,
     /// See [`crate::flow_control::shard_load`].
     pub load_percent: u8,

@@ -32,10 +32,8 @@ impl Kernel {
         if frame.signals.has_gap {
             self.channels.restart_transmission(peer);
         }
-        for (key, level) in frame.signals.levels {
-            if self.get_location(key.0.component) == peer {
-                self.downstream.set_level(key, level, self.now.monotonic);
-            }
+        for (key, refusal) in frame.signals.refusals {
+            self.downstream.record_refusal(key, refusal, self.now.monotonic);
         }
         for ((component, sink), size) in frame.signals.queue_sizes {
             self.receive_queue_size(component, sink, size);

@@ -78,11 +78,11 @@ impl Kernel {
                 .get_or_insert_with(Component::create_kernel_row);
         }
         let (entry_point, trace) = match &event {
-            Event::Message(message) => (message.method.clone(), message.trace),
+            Event::Message(message) => (message.method.clone(), message.trace.id),
             Event::Notification { watcher, .. } => {
                 let schemas = self.store.get_component(component).schemas.clone();
                 let watcher = self.get_watcher_mut(component, *watcher);
-                (get_schema_name(&schemas, watcher.handler).to_owned(), watcher.trace)
+                (get_schema_name(&schemas, watcher.handler).to_owned(), watcher.trace.id)
             }
             Event::Migration(_) => unreachable!("a failed migration answers its requester"),
         };

@@ -43,11 +43,29 @@ impl Kernel {
             self.scheduler.set_executing(component, true);
             self.executions.yielded.insert(component, delivery);
         } else {
-            self.scheduler.block_lane(component, delivery.lane);
             let owners = self.store.get_owners(component);
-            self.executions.discarded.insert(component, &owners);
-            self.executions.discarded_lanes.entry(component).or_insert((delivery.lane, owners));
+            self.wait_for_slot(component, delivery.lane, owners);
         }
+    }
+
+    fn wait_for_slot(&mut self, component: HolderId, lane: Lane, owners: Owners) {
+        self.scheduler.block_lane(component, lane);
+        let (_, owners) =
+            self.executions.discarded_lanes.entry(component).or_insert((lane, owners));
+        self.executions.discarded.insert(component, owners);
+    }
+
+    /// Returns true if `component` is spawning, and has joined deliveries of its spawn tree that wait for a slot.
+    pub(super) fn queue_spawn_for_slot(&mut self, component: HolderId) -> bool {
+        if self.executions.discarded.is_empty() || self.store.find_component(component).is_some() {
+            return false;
+        }
+        let owners = self.get_spawn_owners(component);
+        let must_wait = owners.len() > 1 && self.executions.discarded.has_descendants(owners[0]);
+        if must_wait {
+            self.wait_for_slot(component, Lane::Admin, owners);
+        }
+        must_wait
     }
 
     pub(crate) fn unpark_delivery(&mut self, component: HolderId) -> Option<ActiveDelivery> {

@@ -6,7 +6,7 @@ mod bypass;
 use crate::{
     Kernel,
     flow_control::requests::count_foreground_messages,
-    identity::{HolderId, Message},
+    identity::{HolderId, Identity, Message},
     quota::get_message_charge,
     scheduler::LaneClass,
     storage::{
@@ -65,7 +65,13 @@ impl Kernel {
     pub(crate) fn load_lanes(&mut self) {
         let keys = self.store.load_table();
         for &LaneKey(component, lane) in &keys {
-            self.scheduler.open_inbox(component, || self.store.get_owners(component));
+            let request = (lane == Lane::Admin).then(|| self.store.peek_message(component, lane));
+            let spawn = request.filter(|request| request.target == Identity::Spawner);
+            let parent = spawn.map(|request| request.sender);
+            if let Some(parent) = parent {
+                self.admission.spawns.add_entries(parent, 1, self.now.monotonic);
+            }
+            self.open_inbox(component, parent.is_some());
             let bounds = self.store.get(LaneKey(component, lane)).expect("lane was just loaded");
             let length = (bounds.events.end - bounds.events.start) as i64;
             let message_count = count_foreground_messages(lane, bounds);
@@ -81,12 +87,22 @@ impl Kernel {
         self.load_timer_order(&keys);
     }
 
+    fn open_inbox(&mut self, component: HolderId, is_spawning: bool) {
+        let yields = is_spawning && self.admission.spawns.has_backlog();
+        let spawn_owners = yields.then(|| self.get_spawn_owners(component));
+        let get_owners = || spawn_owners.unwrap_or_else(|| self.store.get_owners(component));
+        self.scheduler.open_inbox(component, get_owners);
+    }
+
     pub(crate) fn push_event(&mut self, component: HolderId, lane: Lane, event: Event) {
         self.report_queued_resolvers(&event);
         let Some(event) = self.offer_bypass(component, lane, event) else { return };
         let message = if let Event::Message(message) = &event { Some(message) } else { None };
         let is_retry = message.is_some_and(|message| message.retry.length > 0);
-        self.scheduler.open_inbox(component, || self.store.get_owners(component));
+        self.open_inbox(
+            component,
+            message.is_some_and(|message| message.target == Identity::Spawner),
+        );
         self.assign_share(component, lane, &event);
         let bounds = self.store.get_slot(LaneKey(component, lane)).get_or_insert_default();
         let (old_class, old_count) =
@@ -105,7 +121,10 @@ impl Kernel {
             self.adjust_queued_retries(component, 1);
         }
         if let Some(message) = message {
-            self.signal_levels(component, new_count, message);
+            match message.target {
+                Identity::Spawner => self.record_queued_spawn(message),
+                _ => self.record_queued_message(component, new_count, message),
+            }
             self.add_charge(get_message_charge(message));
         }
         self.check_lane_credit(component, lane, lane_length, &event);
@@ -154,6 +173,9 @@ impl Kernel {
         }
         if let Event::Message(message) = &event {
             self.remove_charge(get_message_charge(message));
+            if message.target == Identity::Spawner {
+                self.admission.spawns.remove_entry(message.sender, self.now.monotonic);
+            }
             if message.retry.length > 0 {
                 self.adjust_queued_retries(component, -1);
             }

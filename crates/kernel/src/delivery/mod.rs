@@ -72,6 +72,7 @@ impl Kernel {
         } else {
             self.store.add_cost(DELIVERY_COST_NS);
             match self.scheduler.select_lane(component, class, reserved_lane) {
+                Lane::Admin if reserved_lane.is_none() && self.queue_spawn_for_slot(component) => {}
                 Lane::Admin => self.run_admin_request(component),
                 lane => self.dispatch_event(component, lane),
             }
@@ -289,7 +290,6 @@ impl Kernel {
     fn commit_event(&mut self, component: HolderId, lane: Lane, transaction: Transaction) {
         self.count_delivery(component, lane, false);
         let event = self.pop_event(component, lane);
-        self.record_feeder(component, &event, &transaction);
         if let Event::Notification { .. } = event {
             self.grant_retry_permit(&transaction);
         }

@@ -5,11 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Outcome, Reason};
-use vatwork_types::TraceId;
 
 use super::{forwarded_rejections::find_root_cause, routing::create_plain_value};
 use crate::{
     Kernel,
+    flow_control::downstream::Trace,
     identity::{HolderId, Identity, Message, PromiseId, Sender},
     storage::{rows::Event, schema::OneWayResultKey},
 };
@@ -24,7 +24,7 @@ pub struct OneWayResult {
     /// That of the message's [origin](Message::get_origin).
     sender: Sender,
     method: String,
-    trace: TraceId,
+    trace: Trace,
 }
 
 impl Kernel {

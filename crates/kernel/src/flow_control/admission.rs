@@ -4,22 +4,22 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use vatwork_types::{
     ComponentId, MonotonicTime,
     overload::{Cause, MAX_QUEUE_DELAY, Overload, OverloadDetector},
 };
 
-use super::{flow_loads::FlowLoads, pruning::Pruner};
+use super::{
+    flow_loads::{FlowLoads, LaneLoads},
+    pruning::Pruner,
+};
 use crate::{
-    identity::HolderId,
+    identity::{HolderId, Sender},
     tuning::{
         INBOX_MESSAGE_BYTES, LANE_MESSAGE_BYTES, MAX_REFUSAL_DURATION, MIN_INHERITED_QUEUE_LENGTH,
     },
 };
-
-/// While several queues of a shard are overloaded, another one is as soon as it holds this much work.
-/// Each then has a small share of the thread, and a second of its excess would take many to deliver.
-const MAX_SHARED_BURST_DELAY: Duration = Duration::from_millis(750);
 
 /// The queues that a call would join.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,7 +35,15 @@ pub struct QueueState {
     pub byte_count: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+impl QueueState {
+    /// `delay` is `None` without an overload.
+    pub fn from_delay(target: Option<ComponentId>, delay: Option<Duration>) -> Self {
+        let (delay, is_overloaded) = (delay.unwrap_or_default(), delay.is_some());
+        Self { target, delay, is_overloaded, ..Self::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refusal {
     pub overload: Overload,
     /// For how long a repetition would be refused too.
@@ -76,6 +84,10 @@ impl QueueLoad {
     fn estimate_delay(&self, message_count: u64) -> Duration {
         let total_ns = (self.service_time.as_nanos() as u64).saturating_mul(message_count);
         Duration::from_nanos(total_ns / u64::from(self.departure_count.max(1)))
+    }
+
+    pub fn estimate_backlog(&self) -> Duration {
+        self.estimate_delay(self.get_length())
     }
 
     /// Call it before an entry is counted.
@@ -125,8 +137,8 @@ pub struct Admission {
     pruner: Pruner,
     pub flow_loads: FlowLoads,
     pub shard_load: super::shard_load::ShardLoad,
-    /// The two queues that were overloaded most recently, each with when.
-    last_overloads: [Option<(HolderId, MonotonicTime)>; 2],
+    /// The components that wait for their first `start`, with a lane for each parent.
+    pub spawns: LaneLoads<Sender>,
 }
 
 impl Admission {
@@ -137,7 +149,7 @@ impl Admission {
             pruner: Pruner::default(),
             flow_loads: FlowLoads::default(),
             shard_load: Default::default(),
-            last_overloads: [None; 2],
+            spawns: LaneLoads::default(),
         }
     }
 
@@ -159,12 +171,9 @@ impl Admission {
     /// For a message that has `lane_length` others of its sender ahead of it in the inbox of `owner`.
     pub fn describe_queue(&self, owner: HolderId, lane_length: u64) -> QueueState {
         let Some(load) = self.loads.get(&owner) else { return QueueState::default() };
-        let delay = load.predict_delay(lane_length);
         QueueState {
-            delay: delay.unwrap_or_default(),
-            is_overloaded: delay.is_some(),
             byte_count: lane_length * LANE_MESSAGE_BYTES + load.message_count * INBOX_MESSAGE_BYTES,
-            ..QueueState::default()
+            ..QueueState::from_delay(None, load.predict_delay(lane_length))
         }
     }
 
@@ -218,16 +227,6 @@ impl Admission {
             self.loads.remove(&owner);
         } else if is_departure {
             load.record_departure(now);
-            if load.detector.is_overloaded() {
-                if self.last_overloads[0].is_some_and(|(other, _)| other != owner) {
-                    self.last_overloads.swap(0, 1);
-                }
-                self.last_overloads[0] = Some((owner, now));
-            } else if self.last_overloads[1].is_some_and(|(_, time)| now < time + MAX_QUEUE_DELAY)
-                && load.estimate_delay(load.get_length()) > MAX_SHARED_BURST_DELAY
-            {
-                load.detector = OverloadDetector::from_overload(now);
-            }
         }
     }
 }
@@ -293,27 +292,6 @@ mod tests {
             let state = create_overloaded_hub(lane_count).describe_queue(HUB, lane_length);
             assert!(state.is_overloaded);
             assert_eq!(state.delay.as_secs_f64().mul_add(1e3, 0.5) as u64, expected_ms);
-        }
-    }
-
-    #[test]
-    fn long_queue_gets_no_second_of_tolerance_beside_several_overloaded_ones() {
-        for (overloaded_count, burst_length, expected) in
-            [(1, 2000, false), (2, 500, false), (2, 2000, true)]
-        {
-            let mut admission = Admission::new(BUDGET_BYTES);
-            let others: Vec<_> =
-                (2..2 + overloaded_count).map(|counter| HolderId { counter, ..HUB }).collect();
-            others.iter().for_each(|other| admission.inherit_lane(*other, 1000, MonotonicTime(0)));
-            admission.update_lane(HUB, (0, burst_length), MonotonicTime(0));
-            for count in 0..10 {
-                let now = MonotonicTime(1000 * (count + 1));
-                others.iter().for_each(|other| {
-                    admission.update_lane(*other, (1000 - count, 999 - count), now)
-                });
-                admission.update_lane(HUB, (burst_length - count, burst_length - count - 1), now);
-            }
-            assert_eq!(admission.describe_queue(HUB, 1).is_overloaded, expected);
         }
     }
 

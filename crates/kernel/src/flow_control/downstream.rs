@@ -1,249 +1,206 @@
-//! Carries the refusal by an inner component's queue back to the calls that feed it.
+//! Carries the refusal by an inner queue to the calls whose work waits there.
 //!
-//! A component's message is never refused. If admission would have refused it, its sender's shard
-//! gets a *level*: calls of that method are refused until the queue is short again. That shard learns
-//! which methods send such calls. It refuses clients' calls of those, and answers components' calls
-//! of them with a level of its own. All of this state is volatile. See `journal/design/admission.md`.
+//! A component's message is never refused. Its [`Trace`] names the [`EntryPoint`] of the client's call that has caused
+//! it, through any number of components, spawns, handlers and timers. If admission would have refused the message, the
+//! entry point's shard gets the refusal, and applies it to further calls until the queue is short again.
+//!
+//! A hub in shard 1 spawns a contract in shard 2, which calls an account in shard 3.
+//!
+//! 1. The account's inbox is overloaded, and would delay the next message by 250 ms.
+//! 2. Shard 3 tells shard 1 that it refuses for 150 ms. From now on, the traces of shard 1 name their methods.
+//! 3. The next trade reaches the account, so shard 3 tells shard 1 that the hub's method does.
+//! 4. Shard 1 refuses that method. For [`ROUTE_LIFETIME`], so it does whenever the queue refuses any entry point.
+//!
+//! A call from before step 2 closes no method. It may have started a batch that no further call adds to.
+//! All state except the traces is volatile. See `journal/design/entry-points.md`.
 
-use std::time::Duration;
+use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use vatwork_types::{
-    ComponentId, MonotonicTime,
-    overload::{Cause, Overload},
-};
+use vatwork_types::{MonotonicTime, ShardId, TraceId, overload::Overload};
 
 use super::{admission::Refusal, pruning::Pruner};
 use crate::{
-    identity::HolderId,
-    tuning::{FEEDER_LIFETIME, MAX_REFUSAL_DURATION},
+    identity::{Identity, Sender},
+    tuning::{MAX_REFUSAL_DURATION, ROUTE_LIFETIME},
 };
 
-/// Ends a level that travels around a cycle of components.
-const MAX_HOP_COUNT: u8 = 32;
-/// For one entry point. Further endpoints replace those that it fed longest ago.
-const MAX_FED_ENDPOINT_COUNT: usize = 16;
+/// For one entry point. Further queues replace those that it reached longest ago.
+const MAX_QUEUE_COUNT: usize = 16;
 
-/// The hash of a method's name.
+fn compute_hash(value: impl Hash) -> u64 {
+    let mut hasher = rustc_hash::FxHasher::default();
+    value.hash(&mut hasher);
+    std::hash::Hasher::finish(&hasher)
+}
+
+/// The calls that admission decides about together: those of one shard's sessions to one method of one component.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct MethodId(u64);
+pub struct EntryPoint {
+    pub shard: ShardId,
+    /// 0 if the shard had no recent refusal when it admitted the call.
+    hash: u32,
+}
 
-impl MethodId {
-    pub fn from_name(name: &str) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
+/// What a client's call passes on to all the work that it causes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "u128", into = "u128")]
+pub struct Trace {
+    pub id: TraceId,
+    /// `None` for administration, for a message to a promise, and in the rows of format versions 1 to 3.
+    pub entry_point: Option<EntryPoint>,
+}
+
+impl From<TraceId> for Trace {
+    fn from(id: TraceId) -> Self {
+        Self { id, entry_point: None }
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Endpoint {
-    pub component: ComponentId,
-    pub method: MethodId,
-}
-
-/// What a delivery runs.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum EntryPoint {
-    Method(MethodId),
-    /// The index of its schema.
-    Handler(usize),
-}
-
-/// The endpoint, and the one sender whose messages to it are refused. `None` is all of the shard's.
-pub type LevelKey = (Endpoint, Option<HolderId>);
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Level {
-    overload: Overload,
-    duration_us: u64,
-    /// The components between the endpoint and the overloaded queue.
-    hop_count: u8,
-}
-
-impl Level {
-    /// For the queue of the endpoint itself.
-    pub fn from_refusal(Refusal { overload, duration }: Refusal) -> Self {
-        Self { overload, duration_us: duration.as_micros() as u64, hop_count: 0 }
+/// Without an entry point, the variable-length encoding is that of the `TraceId`.
+impl From<Trace> for u128 {
+    fn from(Trace { id, entry_point }: Trace) -> Self {
+        let (shard, hash) = entry_point.map_or((0, 0), |point| (point.shard.0, point.hash));
+        Self::from(hash) << 96 | Self::from(shard) << 64 | Self::from(id.0)
     }
+}
 
-    pub fn to_refusal(self) -> Refusal {
-        Refusal { overload: self.overload, duration: Duration::from_micros(self.duration_us) }
+impl From<u128> for Trace {
+    fn from(bits: u128) -> Self {
+        let (shard, hash) = (ShardId((bits >> 64) as u32), (bits >> 96) as u32);
+        let entry_point = (shard != ShardId::CONTROL).then_some(EntryPoint { shard, hash });
+        Self { id: TraceId(bits as u64), entry_point }
+    }
+}
+
+/// A queue of any shard, or one of its lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct QueueId(u64);
+
+impl QueueId {
+    pub fn new(shard: ShardId, key: impl Hash) -> Self {
+        Self(compute_hash((shard, key)))
     }
 }
 
 #[derive(Default)]
 pub struct Downstream {
-    /// With the time of each one's arrival.
-    levels: FxHashMap<LevelKey, (Level, MonotonicTime)>,
-    level_pruner: Pruner,
-    /// The endpoints with a level that each entry point has sent to, and when it last did.
-    feeders: FxHashMap<(HolderId, EntryPoint), Vec<(Endpoint, MonotonicTime)>>,
-    feeder_pruner: Pruner,
-    last_level_time: Option<MonotonicTime>,
+    /// The last refusal of each queue, and when that ends.
+    refusals: FxHashMap<QueueId, (Overload, MonotonicTime)>,
+    refusal_pruner: Pruner,
+    /// The queues that have refused each entry point's work, and when they last did.
+    routes: FxHashMap<EntryPoint, Vec<(QueueId, MonotonicTime)>>,
+    route_pruner: Pruner,
+    last_refusal_time: Option<MonotonicTime>,
 }
 
 fn is_recent(time: MonotonicTime, now: MonotonicTime) -> bool {
-    now.duration_since(time) < FEEDER_LIFETIME
+    now.duration_since(time) < ROUTE_LIFETIME
 }
 
 impl Downstream {
-    /// While this is false, the methods below find and record nothing, so callers can skip them.
-    pub fn has_levels(&mut self, now: MonotonicTime) -> bool {
-        if self.last_level_time.is_some_and(|time| !is_recent(time, now)) {
+    /// For a message of `session`. Each session has its own lane at a remote target, and so its own entry point.
+    pub fn create_trace(
+        &mut self,
+        (id, session): (TraceId, Sender),
+        (target, method): (Identity, &str),
+        now: MonotonicTime,
+    ) -> Trace {
+        if self.last_refusal_time.is_some_and(|time| !is_recent(time, now)) {
             *self = Self::default();
         }
-        self.last_level_time.is_some()
+        let Identity::Object(object) = target else { return id.into() };
+        let lane = Some(session.holder).filter(|_| target.get_shard() != Some(session.shard));
+        let hash = self
+            .last_refusal_time
+            .map_or(0, |_| compute_hash((object.owner, method, lane)) as u32 | 1);
+        Trace { id, entry_point: Some(EntryPoint { shard: session.shard, hash }) }
     }
 
-    pub fn set_level(&mut self, key: LevelKey, mut level: Level, now: MonotonicTime) {
-        level.duration_us = level.duration_us.min(MAX_REFUSAL_DURATION.as_micros() as u64);
-        self.level_pruner.prune_map(&mut self.levels, |(_, time)| !is_recent(*time, now));
-        self.levels.insert(key, (level, now));
-        self.last_level_time = Some(now);
-    }
-
-    /// The unexpired level for the messages of `sender` to `endpoint`, with its remaining duration.
-    pub fn find_level(
-        &self,
-        sender: HolderId,
-        endpoint: Endpoint,
-        now: MonotonicTime,
-    ) -> Option<Level> {
-        let find_for = |sender| {
-            let (level, time) = self.levels.get(&(endpoint, sender))?;
-            let duration_us = level.duration_us.saturating_sub(now.0.saturating_sub(time.0));
-            (duration_us > 0).then_some(Level { duration_us, ..*level })
-        };
-        [None, Some(sender)].into_iter().filter_map(find_for).max_by_key(|level| level.duration_us)
-    }
-
-    /// The level that `method` of `component` inherits from the endpoints that it feeds.
-    pub fn find_fed_level(
-        &self,
-        component: HolderId,
-        method: MethodId,
-        now: MonotonicTime,
-    ) -> Option<Level> {
-        let endpoints = self.feeders.get(&(component, EntryPoint::Method(method)))?.iter();
-        let level = (endpoints.filter(|(_, time)| is_recent(*time, now)))
-            .filter_map(|(endpoint, _)| self.find_level(component, *endpoint, now))
-            .filter(|level| level.hop_count < MAX_HOP_COUNT)
-            .max_by_key(|level| level.duration_us)?;
-        let overload = Overload { cause: Cause::DownstreamQueue, ..level.overload };
-        Some(Level { overload, hop_count: level.hop_count + 1, ..level })
-    }
-
-    /// A delivery to `entry_point` has sent a foreground message to `endpoint`.
-    pub fn record_message(
+    pub fn record_refusal(
         &mut self,
-        component: HolderId,
-        entry_point: EntryPoint,
-        endpoint: Endpoint,
+        (entry_point, queue): (EntryPoint, QueueId),
+        Refusal { overload, duration }: Refusal,
         now: MonotonicTime,
     ) {
-        let has_level = |sender| self.levels.contains_key(&(endpoint, sender));
-        if has_level(None) || has_level(Some(component)) {
-            self.add_fed_endpoint((component, entry_point), (endpoint, now), now);
+        self.last_refusal_time = Some(now);
+        self.refusal_pruner.prune_map(&mut self.refusals, |(_, end)| *end <= now);
+        self.refusals.insert(queue, (overload, now + duration.min(MAX_REFUSAL_DURATION)));
+        if entry_point.hash == 0 {
+            return;
         }
-    }
-
-    /// A delivery to `entry_point` has scheduled `handler`, so it feeds whatever that feeds.
-    pub fn record_continuation(
-        &mut self,
-        component: HolderId,
-        entry_point: EntryPoint,
-        handler: usize,
-        now: MonotonicTime,
-    ) {
-        let endpoints = self.feeders.get(&(component, EntryPoint::Handler(handler))).cloned();
-        for fed_endpoint in endpoints.into_iter().flatten() {
-            self.add_fed_endpoint((component, entry_point), fed_endpoint, now);
-        }
-    }
-
-    fn add_fed_endpoint(
-        &mut self,
-        feeder: (HolderId, EntryPoint),
-        (endpoint, time): (Endpoint, MonotonicTime),
-        now: MonotonicTime,
-    ) {
-        self.feeder_pruner.prune_map(&mut self.feeders, |endpoints| {
-            !endpoints.iter().any(|(_, time)| is_recent(*time, now))
+        self.route_pruner.prune_map(&mut self.routes, |queues| {
+            queues.last().is_none_or(|(_, time)| !is_recent(*time, now))
         });
-        let endpoints = self.feeders.entry(feeder).or_default();
-        if let Some((_, last_time)) = endpoints.iter_mut().find(|(known, _)| *known == endpoint) {
-            *last_time = time.max(*last_time);
-        } else if endpoints.len() < MAX_FED_ENDPOINT_COUNT {
-            endpoints.push((endpoint, time));
-        } else if let Some(oldest) = endpoints.iter_mut().min_by_key(|(_, time)| *time) {
-            *oldest = (endpoint, time);
-        }
+        let queues = self.routes.entry(entry_point).or_default();
+        queues.retain(|(known, _)| *known != queue);
+        queues.drain(..(queues.len() + 1).saturating_sub(MAX_QUEUE_COUNT));
+        queues.push((queue, now));
+    }
+
+    /// Yields the unexpired refusals of the queues that `entry_point` reaches, with their remaining durations.
+    pub fn iter_refusals(
+        &self,
+        entry_point: Option<EntryPoint>,
+        now: MonotonicTime,
+    ) -> impl Iterator<Item = Refusal> {
+        let Self { routes, refusals, .. } = self;
+        let queues = entry_point.and_then(|point| routes.get(&point)).into_iter().flatten();
+        queues.filter(move |(_, time)| is_recent(*time, now)).filter_map(move |(queue, _)| {
+            let &(overload, end) = refusals.get(queue).filter(|(_, end)| now < *end)?;
+            Some(Refusal { overload, duration: end.duration_since(now) })
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use vatwork_types::ShardId;
+    use std::time::Duration;
+
+    use vatwork_types::overload::Cause;
 
     use super::*;
+    use crate::storage::encode;
 
-    const RELAY: HolderId = HolderId { counter: 1, ..HolderId::KERNEL };
-    const OTHER_RELAY: HolderId = HolderId { counter: 2, ..HolderId::KERNEL };
-    const START: MonotonicTime = MonotonicTime(0);
-
-    fn create_endpoint(holder: HolderId, method: &str) -> Endpoint {
-        Endpoint { component: holder.to_component(ShardId(1)), method: MethodId::from_name(method) }
-    }
-
-    fn create_level(duration_ms: u64) -> Level {
-        let overload = Overload::from_cause(Cause::TargetQueue);
-        Level::from_refusal(Refusal { overload, duration: Duration::from_millis(duration_ms) })
+    fn create_entry_point(hash: u32) -> EntryPoint {
+        EntryPoint { shard: ShardId(80), hash }
     }
 
     #[test]
-    fn level_reaches_only_the_methods_that_feed_it_directly_or_through_a_handler() {
-        let (mut downstream, hub) =
-            (Downstream::default(), create_endpoint(HolderId::KERNEL, "compute"));
-        let [forward, start, increment] =
-            ["forward", "start", "increment"].map(MethodId::from_name);
-        downstream.set_level((hub, Some(RELAY)), create_level(50), START);
-        for relay in [RELAY, OTHER_RELAY] {
-            downstream.record_message(relay, EntryPoint::Method(forward), hub, START);
+    fn refusal_applies_to_each_entry_point_that_has_recently_reached_its_queue() {
+        let mut downstream = Downstream::default();
+        let overload = Overload::from_cause(Cause::DownstreamQueue);
+        let refusal = Refusal { overload, duration: Duration::from_millis(50) };
+        for (hash, queue, time_ms) in [(1, 1, 0), (2, 1, 5000), (3, 2, 9000), (4, 1, 10_000)] {
+            let key = (create_entry_point(hash), QueueId(queue));
+            downstream.record_refusal(key, refusal, MonotonicTime(1000 * time_ms));
         }
-        let other_endpoint = create_endpoint(HolderId::KERNEL, "read");
-        downstream.record_message(RELAY, EntryPoint::Method(increment), other_endpoint, START);
-        downstream.record_message(RELAY, EntryPoint::Handler(3), hub, START);
-        downstream.record_continuation(RELAY, EntryPoint::Method(start), 3, START);
-        downstream.record_continuation(RELAY, EntryPoint::Method(increment), 4, START);
-
-        let find_duration_ms = |relay, method, time_ms: u64| {
-            let level = downstream.find_fed_level(relay, method, MonotonicTime(1000 * time_ms))?;
-            assert_eq!(level.overload.cause, Cause::DownstreamQueue);
-            Some(level.duration_us / 1000)
+        let list_durations_ms = |time_ms: u64| {
+            [1, 2, 3, 4].map(|hash| {
+                let (entry_point, now) = (create_entry_point(hash), MonotonicTime(1000 * time_ms));
+                let refusals = downstream.iter_refusals(Some(entry_point), now);
+                refusals.map(|refusal| refusal.duration.as_millis()).sum::<u128>()
+            })
         };
-        assert_eq!(find_duration_ms(RELAY, forward, 20), Some(30));
-        assert_eq!(find_duration_ms(RELAY, start, 20), Some(30));
-        assert_eq!(find_duration_ms(RELAY, forward, 50), None);
-        assert_eq!(find_duration_ms(RELAY, increment, 20), None);
-        assert_eq!(find_duration_ms(OTHER_RELAY, forward, 20), None);
+        assert_eq!(list_durations_ms(10_020), [0, 30, 0, 30]);
+        assert_eq!(list_durations_ms(10_050), [0; 4]);
+        let session = Sender { shard: ShardId(80), holder: crate::identity::HolderId::KERNEL };
+        let call = (Identity::from_root(session.to_component()), "add");
+        let hashes = [19_999_999, 20_000_000].map(|time_us| {
+            let trace =
+                downstream.create_trace((TraceId(1), session), call, MonotonicTime(time_us));
+            trace.entry_point.unwrap().hash
+        });
+        assert!(hashes[0] != 0 && hashes[1] == 0);
+        assert!(downstream.routes.is_empty() && downstream.refusals.is_empty());
     }
 
     #[test]
-    fn level_does_not_sustain_itself_in_a_cycle() {
-        let (mut downstream, endpoint) = (Downstream::default(), create_endpoint(RELAY, "loop"));
-        downstream.set_level((endpoint, None), create_level(50), START);
-        // Each hop spends a millisecond in transit, during which the level does not age.
-        let mut times = (0..1000).map(|time_ms| MonotonicTime(1000 * time_ms));
-        let end_time = times.find(|&now| {
-            downstream.record_message(RELAY, EntryPoint::Method(endpoint.method), endpoint, now);
-            let level = downstream.find_fed_level(RELAY, endpoint.method, now);
-            level.inspect(|level| {
-                downstream.set_level((endpoint, None), *level, now + Duration::from_millis(1))
-            });
-            downstream.find_level(RELAY, endpoint, now).is_none()
-        });
-        assert!(end_time.is_some());
-        assert!(!downstream.has_levels(MonotonicTime(1_000_000) + FEEDER_LIFETIME));
-        assert!(downstream.feeders.is_empty());
+    fn trace_keeps_its_entry_point_and_reads_a_stored_trace_id() {
+        let id = TraceId(u64::MAX);
+        let trace = Trace { id, entry_point: Some(create_entry_point(u32::MAX)) };
+        assert_eq!(postcard::from_bytes(&encode(&trace)), Ok(trace));
+        assert_eq!(postcard::from_bytes(&encode(&id)), Ok(Trace::from(id)));
     }
 }

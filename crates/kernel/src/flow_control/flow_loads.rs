@@ -1,30 +1,68 @@
-//! Measures the flow queues for each peer like one inbox, whose lanes are the flows. A single flow
-//! says too little: among thousands, each is short and empties in its turn, however long it waits.
+//! Measures sets of short queues like one inbox, whose lanes they are: the flow queues for one peer, and the pending
+//! spawns of all parents. A single one says too little: among thousands, each empties in its turn, however long it waits.
 //! All of this state is volatile. See `journal/design/admission.md`.
 
-use std::time::Duration;
+use std::{hash::Hash, time::Duration};
 
 use rustc_hash::FxHashMap;
-use vatwork_types::{MonotonicTime, ShardId};
+use vatwork_types::{MonotonicTime, ShardId, overload::MAX_QUEUE_DELAY};
 
 use super::admission::QueueLoad;
 use crate::channels::flows::Flow;
 
-#[derive(Default)]
-pub struct FlowLoads {
-    /// The foreground items of each flow that has any.
-    lengths: FxHashMap<Flow, u64>,
-    /// The peers whose queues are not empty, or were overloaded when they emptied.
-    loads: FxHashMap<ShardId, QueueLoad>,
+pub struct LaneLoads<K> {
+    /// Only the lanes that are not empty.
+    lengths: FxHashMap<K, u64>,
+    load: QueueLoad,
 }
+
+impl<K> Default for LaneLoads<K> {
+    fn default() -> Self {
+        Self { lengths: FxHashMap::default(), load: QueueLoad::default() }
+    }
+}
+
+impl<K: Eq + Hash> LaneLoads<K> {
+    /// Returns the new length of `lane`.
+    pub fn add_entries(&mut self, lane: K, entry_count: u64, now: MonotonicTime) -> u64 {
+        let length = self.lengths.entry(lane).or_default();
+        self.load.record_arrival(now);
+        self.load.resize_lane(*length, *length + entry_count);
+        *length += entry_count;
+        *length
+    }
+
+    pub fn remove_entry(&mut self, lane: K, now: MonotonicTime) {
+        let length = self.lengths.get_mut(&lane).expect("the entry was counted");
+        self.load.resize_lane(*length, *length - 1);
+        self.load.record_departure(now);
+        *length -= 1;
+        if *length == 0 {
+            self.lengths.remove(&lane);
+        }
+        if self.lengths.is_empty() {
+            self.lengths.shrink_to(1);
+        }
+    }
+
+    /// Whether the queue holds half of the work at which an overloaded one refuses.
+    pub fn has_backlog(&self) -> bool {
+        self.load.estimate_backlog() > MAX_QUEUE_DELAY / 2
+    }
+
+    /// The wait of an entry behind `lane_length` others in its lane. `None` without an overload.
+    pub fn predict_delay(&self, lane_length: u64) -> Option<Duration> {
+        self.load.predict_delay(lane_length)
+    }
+}
+
+/// The foreground items for each peer whose queues are not empty, or were overloaded when they emptied.
+#[derive(Default)]
+pub struct FlowLoads(FxHashMap<ShardId, LaneLoads<Flow>>);
 
 impl FlowLoads {
     pub fn add_items(&mut self, flow: Flow, item_count: u64, now: MonotonicTime) {
-        let length = self.lengths.entry(flow).or_default();
-        let load = self.loads.entry(flow.peer).or_default();
-        load.record_arrival(now);
-        load.resize_lane(*length, *length + item_count);
-        *length += item_count;
+        self.0.entry(flow.peer).or_default().add_entries(flow, item_count, now);
     }
 
     /// `remaining_count` items of any class are left in the queue. A new leader counts all that it
@@ -36,29 +74,19 @@ impl FlowLoads {
         remaining_count: u64,
         now: MonotonicTime,
     ) {
-        let length = self.lengths.get_mut(&flow);
-        let Some(length) = length.filter(|length| is_foreground || **length > remaining_count)
-        else {
-            return;
-        };
-        let load = self.loads.get_mut(&flow.peer).expect("the item was counted");
-        load.resize_lane(*length, *length - 1);
-        load.record_departure(now);
-        *length -= 1;
-        if *length == 0 {
-            self.lengths.remove(&flow);
-        }
-        if load.is_expired(now) {
-            self.loads.remove(&flow.peer);
-        }
-        if self.lengths.is_empty() {
-            self.lengths = FxHashMap::default();
+        let Some(flows) = self.0.get_mut(&flow.peer) else { return };
+        if flows.lengths.get(&flow).is_some_and(|length| is_foreground || *length > remaining_count)
+        {
+            flows.remove_entry(flow, now);
+            if flows.load.is_expired(now) {
+                self.0.remove(&flow.peer);
+            }
         }
     }
 
     /// The wait of the next item of `flow`, if it has a queue and its channel is overloaded.
     pub fn predict_delay(&self, flow: Flow) -> Option<Duration> {
-        let length = *self.lengths.get(&flow)?;
-        self.loads[&flow.peer].predict_delay(length)
+        let flows = self.0.get(&flow.peer)?;
+        flows.predict_delay(*flows.lengths.get(&flow)?)
     }
 }

@@ -4,8 +4,7 @@
 //! |---|---|---|
 //! | `ingress` | A target is busy. | Clients' requests for it wait in memory, unacknowledged. |
 //! | `admission` | A queue's delay stays excessive, or its bytes reach the budget. | Its clients are refused. |
-//! | `downstream` | That queue's senders are components. | The calls that feed it are refused. |
-//! | `flow_loads` | The flow queues for one peer stay long. | The same. |
+//! | `inner_queues`, `downstream` | Admitted work waits in such a queue. | The calls that cause that work are refused. |
 //! | `backoff` | A call is rejected and retried repeatedly. | Its rejections are delayed. |
 
 pub mod admission;
@@ -14,6 +13,7 @@ pub mod delayed_results;
 pub mod downstream;
 pub mod flow_loads;
 pub mod ingress;
+mod inner_queues;
 pub mod pruning;
 pub mod requests;
 pub mod shard_load;

@@ -1,29 +1,26 @@
-//! Connects the ingress, admission and downstream levels to the rest of the kernel.
+//! Takes clients' requests through the ingress and admission.
 
 use std::time::Duration;
 
 use vatwork_types::{
-    ComponentId,
     overload::{Cause, Overload},
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
 };
 
 use super::{
-    admission::{Admission, QueueState, Refusal, Verdict},
-    downstream::{Endpoint, EntryPoint, Level, MethodId},
+    admission::{QueueState, Refusal, Verdict},
     ingress::WaitingRequest,
 };
 use crate::{
     Kernel,
-    channels::flows::{Destination, Flow},
-    identity::{HolderId, Identity, Message, Resolver},
+    channels::flows::Flow,
+    identity::{HolderId, Identity, Message},
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     session::RequestContext,
     storage::{
-        rows::{Event, Lane, LaneBounds},
-        schema::{LaneKey, WatcherKey},
+        rows::{Lane, LaneBounds},
+        schema::LaneKey,
     },
-    transaction::Transaction,
     tuning::{EARLY_REQUEST_BYTE_NS, EARLY_REQUEST_NS, LANE_MESSAGE_BYTES, MAX_REQUEST_CREDIT_NS},
 };
 
@@ -49,21 +46,6 @@ impl Refusal {
         let retry_after_ms = (self.duration.as_millis() as u32).max(MIN_RETRY_DELAY_MS);
         RequestError::Overloaded { retry_after_ms, overload: self.get_overload_for(principal) }
     }
-}
-
-impl Verdict {
-    fn to_level(self) -> Option<Level> {
-        match self {
-            Self::Admit => None,
-            Self::Refuse(refusal) => Some(Level::from_refusal(refusal)),
-        }
-    }
-}
-
-/// `None` for administration, which is never refused, and for a message to a promise.
-fn get_endpoint(message: &Message) -> Option<Endpoint> {
-    let Identity::Object(object) = message.target else { return None };
-    Some(Endpoint { component: object.owner, method: MethodId::from_name(&message.method) })
 }
 
 impl Kernel {
@@ -184,140 +166,28 @@ impl Kernel {
             }
             _ => return Verdict::Admit,
         };
-        let endpoint = self.downstream.has_levels(now).then(|| get_endpoint(message)).flatten();
-        let (mut state, level);
+        let mut state;
         if let Some(holder) = self.find_local_holder(target) {
             let lane = self.select_message_lane(holder, message);
             let bounds = self.store.get(LaneKey(holder, lane));
             let lane_length = bounds.map_or(0, |bounds| count_foreground_messages(lane, bounds));
             state = self.admission.describe_queue(holder, lane_length);
-            level = endpoint
-                .and_then(|endpoint| self.downstream.find_fed_level(holder, endpoint.method, now));
         } else {
             state = self.admission.describe_queue(session, 0);
             state.byte_count += self
                 .get_flow_backlog(Flow::from_message(self.get_location(target), message))
                 .map_or(0, |(byte_count, _)| byte_count);
-            level =
-                endpoint.and_then(|endpoint| self.downstream.find_level(session, endpoint, now));
         }
-        let applies =
-            |refusal: &Refusal| sheds_load || refusal.overload.cause != Cause::TargetQueue;
+        let downstream = (self.downstream.iter_refusals(message.trace.entry_point, now))
+            .filter(|refusal| sheds_load || refusal.overload.cause != Cause::TargetQueue)
+            .max_by_key(|refusal| refusal.duration);
         self.admission.decide(&QueueState {
             target: Some(target),
             delay: state.delay + ingress_delay,
             is_overloaded: state.is_overloaded && sheds_load,
-            downstream: level.map(Level::to_refusal).filter(applies),
+            downstream,
             byte_count: state.byte_count,
         })
-    }
-
-    /// `message` has joined the inbox of `component`, where its lane now has `lane_length`
-    /// foreground messages. Tells its sender's shard if admission would refuse the next one.
-    pub(crate) fn signal_levels(
-        &mut self,
-        component: HolderId,
-        lane_length: u64,
-        message: &Message,
-    ) {
-        let (sender, now) = (message.sender, self.now.monotonic);
-        if message.retry.length > 0
-            || self.find_local_sender(sender).is_some_and(|holder| holder.is_session)
-        {
-            return;
-        }
-        let target = Some(self.get_component_id(component));
-        let find_level = |admission: &Admission, lane_length| {
-            let state = QueueState { target, ..admission.describe_queue(component, lane_length) };
-            admission.decide(&state).to_level()
-        };
-        let own_level = find_level(&self.admission, lane_length);
-        let output_level = self.find_result_level(component, message);
-        if own_level.or(output_level).is_none() && !self.downstream.has_levels(now) {
-            return;
-        }
-        let Some(endpoint) = get_endpoint(message) else { return };
-        // Among thousands of senders each lane is short, and even an empty one waits too long.
-        let common_level = own_level.and_then(|_| find_level(&self.admission, 0));
-        let fed_level = self.downstream.find_fed_level(component, endpoint.method, now);
-        let own_level = own_level.filter(|_| lane_length > 1 || common_level.is_none());
-        for (holder, level) in
-            [(Some(sender.holder), own_level.or(output_level)), (None, fed_level.or(common_level))]
-        {
-            match level {
-                Some(level) if self.find_local_sender(sender).is_some() => {
-                    self.downstream.set_level((endpoint, holder), level, now)
-                }
-                Some(level) => {
-                    _ = self
-                        .channels
-                        .get_signals_mut(sender.shard)
-                        .levels
-                        .insert((endpoint, holder), level)
-                }
-                None => {}
-            }
-        }
-    }
-
-    /// The level of the queue in which the result of `message` would leave `component`.
-    fn find_result_level(&self, component: HolderId, message: &Message) -> Option<Level> {
-        let Resolver { promise, creator, .. } = message.reply?;
-        let destination = Destination::Results(creator);
-        let flow = Flow { sender: component, peer: promise.shard, destination };
-        let delay = self.admission.flow_loads.predict_delay(flow)?;
-        self.find_flow_level(self.get_component_id(component), delay)
-    }
-
-    fn find_flow_level(&self, target: ComponentId, delay: Duration) -> Option<Level> {
-        let state = QueueState {
-            target: Some(target),
-            delay,
-            is_overloaded: true,
-            ..QueueState::default()
-        };
-        self.admission.decide(&state).to_level()
-    }
-
-    /// A foreground item has joined the queue of `flow`. If it is a `message` and admission would
-    /// refuse the next one, its endpoint gets a level, as if it had waited in the target's inbox.
-    pub(crate) fn record_queued_item(&mut self, flow: Flow, message: Option<&Message>) {
-        let now = self.now.monotonic;
-        self.admission.flow_loads.add_items(flow, 1, now);
-        if let Some(delay) = self.admission.flow_loads.predict_delay(flow)
-            && let Some(endpoint) = message.and_then(get_endpoint)
-            && let Some(level) = self.find_flow_level(endpoint.component, delay)
-        {
-            self.downstream.set_level((endpoint, Some(flow.sender)), level, now);
-        }
-    }
-
-    /// Learns which endpoints the method or handler of `event` feeds, from its uncommitted delivery.
-    pub(crate) fn record_feeder(
-        &mut self,
-        component: HolderId,
-        event: &Event,
-        transaction: &Transaction,
-    ) {
-        let now = self.now.monotonic;
-        if !self.downstream.has_levels(now) {
-            return;
-        }
-        let entry_point = match event {
-            Event::Message(message) => EntryPoint::Method(MethodId::from_name(&message.method)),
-            Event::Notification { watcher, .. } => {
-                let Some(watcher) = self.store.get(WatcherKey(component, *watcher)) else { return };
-                EntryPoint::Handler(watcher.handler.0)
-            }
-            Event::Migration(_) => return,
-        };
-        let messages = transaction.iter_messages().filter(|message| message.retry.length == 0);
-        for endpoint in messages.filter_map(get_endpoint) {
-            self.downstream.record_message(component, entry_point, endpoint, now);
-        }
-        for handler in transaction.iter_scheduled_handlers() {
-            self.downstream.record_continuation(component, entry_point, handler.0, now);
-        }
     }
 }
 

@@ -4,9 +4,9 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use vatwork_abi::Value;
-use vatwork_types::TraceId;
 
 use super::{Identity, Message, Resolver, RetryChain, Sender};
+use crate::flow_control::downstream::Trace;
 use crate::quota::payers::Payer;
 
 #[derive(Serialize, Deserialize)]
@@ -16,7 +16,7 @@ struct StoredMessage<'a> {
     method: Cow<'a, str>,
     arguments: Cow<'a, Value<Identity>>,
     reply: StoredReply,
-    trace: TraceId,
+    trace: Trace,
     retry: RetryChain,
     forward_count: u8,
     preceding_notification_end: u64,

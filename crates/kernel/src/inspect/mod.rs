@@ -269,7 +269,7 @@ impl Kernel {
             summaries.push(WatcherSummary {
                 watcher: key.1,
                 handler: get_schema_name(&schemas, watcher.handler).to_owned(),
-                trace: watcher.trace,
+                trace: watcher.trace.id,
                 due_unix_us,
                 promises: promises.collect(),
             });

@@ -30,7 +30,7 @@ impl Kernel {
             }
         }
         for (WatcherKey(holder, _), watcher) in search.read_rows(self) {
-            if watcher.trace == trace {
+            if watcher.trace.id == trace {
                 let schemas = &self.store.get_component(holder).schemas;
                 let handler = get_schema_name(schemas, watcher.handler).to_owned();
                 events.push((holder, TraceEvent::Waiting { handler }));

@@ -3,12 +3,13 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use vatwork_abi::{LocalName, Reason, Record, Rejection};
-use vatwork_types::{ComponentId, TraceId};
+use vatwork_types::ComponentId;
 
 use super::origins::Origin;
 use crate::{
     Kernel,
     flow_control::delayed_results::OutcomeClass,
+    flow_control::downstream::Trace,
     identity::{HolderId, Identity, PromiseId, RetryChain, iter_outcome_slots},
     storage::{
         rows::{Alarm, Event, Lane, Promise, SchemaIndex, Subscriber, Subscription, Watcher},
@@ -74,7 +75,7 @@ impl Kernel {
         handler: SchemaIndex,
         context: Record,
         trigger: Trigger,
-        trace: TraceId,
+        trace: Trace,
     ) {
         let (promises, alarm_time_us) = match trigger {
             Trigger::Promises(promises) => (promises, None),

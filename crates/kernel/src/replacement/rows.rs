@@ -202,7 +202,7 @@ impl Replacements {
         let sequences = first_sequence..first_sequence + messages.len() as u64;
         let mut letters = BTreeMap::new();
         for (sequence, (message, cause)) in sequences.clone().zip(messages) {
-            let (trace, entry_point) = (message.trace, message.method.clone());
+            let (trace, entry_point) = (message.trace.id, message.method.clone());
             let summary = DeadLetter { sequence, unix_time_us, trace, entry_point, cause };
             let event = Event::Message(self.detach_message(shard, message));
             let letter = encode(&StoredDeadLetter { summary, event });

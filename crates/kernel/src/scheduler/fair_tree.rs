@@ -36,6 +36,10 @@ impl<K: Copy + Eq + Hash> FairTree<K> {
         self.leaf_count == 0
     }
 
+    pub fn has_descendants(&self, root: ComponentId) -> bool {
+        self.descendants.contains_key(&root)
+    }
+
     /// Returns false if `leaf` was present.
     pub fn insert(&mut self, leaf: K, owners: &[ComponentId]) -> bool {
         let is_new = match owners.split_first() {

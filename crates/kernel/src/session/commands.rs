@@ -394,6 +394,8 @@ impl Kernel {
             self.check_promise_queue(promise)?;
         }
         let sender = self.get_sender(session);
+        let trace =
+            self.downstream.create_trace((trace, sender), (target, &method), self.now.monotonic);
         Ok(Box::new(Message::new(sender, target, method, arguments, trace)))
     }
 

@@ -8,13 +8,14 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, ModuleHash, Outcome, Record, SchemaOwner};
 pub use vatwork_layouts::SchemaIndex;
 use vatwork_types::{
-    ClientId, ComponentId, ProcessId, ShardId, TokenId, TraceId, inspect::DeadLetter,
-    overload::Overload, session::CommandId,
+    ClientId, ComponentId, ProcessId, ShardId, TokenId, inspect::DeadLetter, overload::Overload,
+    session::CommandId,
 };
 
 use super::KeyRange;
 pub use super::counts::{LiveCounts, RecordRole, Usage, adjust_count};
 use crate::{
+    flow_control::downstream::Trace,
     identity::{
         HolderId, Identity, Message, PromiseId, Resolver, RetryChain, Sender, iter_outcome_slots,
     },
@@ -305,7 +306,7 @@ pub struct Watcher {
     pub unsettled_count: usize,
     /// The service time of its [`Alarm`]: a timer's deadline, or the end of a rejection's delay.
     pub alarm_time_us: Option<u64>,
-    pub trace: TraceId,
+    pub trace: Trace,
 }
 
 impl Watcher {

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use vatwork_abi::{LocalName, LogLevel, NameKind, Record};
-use vatwork_types::{TraceId, inspect::LogRecord};
+use vatwork_types::inspect::LogRecord;
 
 use super::{Changes, Effect, Staged, Transaction};
 use crate::{
     Kernel,
     delivery::SETTLEMENT_BUDGET_NS,
+    flow_control::downstream::Trace,
     identity::{HolderId, iter_outcome_slots},
     names::is_root,
     storage::{
@@ -184,7 +185,7 @@ impl Kernel {
         }
     }
 
-    fn apply_effect(&mut self, component: HolderId, trace: TraceId, effect: Effect) {
+    fn apply_effect(&mut self, component: HolderId, trace: Trace, effect: Effect) {
         match effect {
             Effect::Send(message) => {
                 self.retain_message(&message);
@@ -218,18 +219,13 @@ impl Kernel {
         }
     }
 
-    fn append_log(
-        &mut self,
-        component: HolderId,
-        trace: TraceId,
-        level: LogLevel,
-        message: String,
-    ) {
+    fn append_log(&mut self, component: HolderId, trace: Trace, level: LogLevel, message: String) {
         let incarnation = self.store.get_component(component).incarnation;
         let usage = self.store.get_usage_mut(component);
         usage.last_log_sequence += 1;
         let (sequence, unix_time_us) = (usage.last_log_sequence, self.now.unix_us);
-        let record = LogRecord { sequence, unix_time_us, incarnation, trace, level, message };
+        let record =
+            LogRecord { sequence, unix_time_us, incarnation, trace: trace.id, level, message };
         self.store.insert(LogKey(component, sequence), record);
         if sequence > LOG_CAPACITY {
             self.store.delete(LogKey(component, sequence - LOG_CAPACITY));

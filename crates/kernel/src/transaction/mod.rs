@@ -32,12 +32,13 @@ use vatwork_abi::{
 };
 use vatwork_layouts::stamps::Stamps;
 use vatwork_types::{
-    ComponentId, TraceId,
+    ComponentId,
     engine::{SyscallFlow, SyscallHandler},
 };
 
 use crate::{
     delivery::dead_letters::truncate_text,
+    flow_control::downstream::Trace,
     identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain},
     names::NameAllocator,
     promises::watchers::Trigger,
@@ -186,7 +187,7 @@ pub struct Transaction {
     component: ComponentId,
     version: Version,
     unix_us: u64,
-    trace: TraceId,
+    trace: Trace,
     /// Inherited by every message that this delivery sends.
     retry: RetryChain,
     reply: Reply,
@@ -220,7 +221,7 @@ impl Transaction {
             component,
             version,
             unix_us,
-            trace: TraceId::default(),
+            trace: Trace::default(),
             retry: RetryChain::default(),
             reply: Reply::NotExpected,
             one_way_result: None,

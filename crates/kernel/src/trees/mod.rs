@@ -93,6 +93,14 @@ impl Store {
 }
 
 impl Kernel {
+    /// The owners of `component` in a backlog for its first `start`. Admitted work goes first: the pending spawns
+    /// among siblings have one share together, while each running sibling has its own.
+    pub(crate) fn get_spawn_owners(&mut self, component: HolderId) -> Owners {
+        let owners = self.store.get_owners(component);
+        let owners = owners.iter().copied().take(MAX_OWNER_COUNT - 1);
+        Owners(Some(owners.chain([self.get_component_id(HolderId::KERNEL)]).collect()))
+    }
+
     /// The ancestry of a component that `parent` spawns. Only its own shard knows its ancestors.
     pub(crate) fn derive_ancestry(&mut self, parent: Sender) -> Option<Ancestry> {
         let ancestors = match parent {

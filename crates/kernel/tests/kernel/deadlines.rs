@@ -13,7 +13,7 @@ use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_kernel::KernelConfig;
 use vatwork_types::{
     MonotonicTime, TraceId,
-    request::{Response, ShardRequest},
+    request::{RequestError, Response, ShardRequest},
     session::*,
 };
 
@@ -503,10 +503,19 @@ impl RandomRun {
     }
 
     fn call(&mut self, target: Slot, method: &str, arguments: impl serde::Serialize) -> Value {
-        match self.run_command(create_call(target, method, arguments)) {
-            Response::Settled(Ok(value)) => value,
-            response => panic!("method={method} got {response:?}"),
+        let command = create_call(target, method, arguments);
+        for _ in 0..10 {
+            match self.run_command(command.clone()) {
+                Response::Settled(Ok(value)) => return value,
+                // The escrow is suspended so often that its backlog can grow. A client then resends the command.
+                Response::Refused(RequestError::Overloaded { retry_after_ms, .. }) => {
+                    self.scenario.client.run_for(Duration::from_millis(retry_after_ms.into()));
+                    self.scenario.client.next_sequence -= 1;
+                }
+                response => panic!("method={method} got {response:?}"),
+            }
         }
+        panic!("method={method} was refused 10 times");
     }
 
     fn run_step(&mut self, [local, remote]: [Slot; 2]) {

@@ -7,3 +7,4 @@ mod overload;
 mod sequences;
 mod simulation;
 mod tolerance;
+mod trades;
