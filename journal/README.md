@@ -37,6 +37,7 @@ open bugs.
 - [The cost of a delivery, and a profile-guided build](design/delivery-cost.md)
 - [Quotas that fit the disk](design/disk-limits.md)
 - [A delivery that deposes every leader](design/election-livelock.md)
+- [Admission follows a call's trace](design/entry-points.md)
 - [Which thread runs the event loop](design/event-loop-sharing.md)
 - [Exit records are collected, and two bits remain](design/exit-records.md)
 - [Where the time of a failover goes](design/failover-time.md)
@@ -68,6 +69,7 @@ open bugs.
 - [Kernel state: one write-back cache, and commits only on demand](design/kernel-storage.md)
 - [Idempotency keys at their target](design/keys-at-their-target.md)
 - [Large arguments](design/large-payloads.md)
+- [The lifecycle workload](design/lifecycle-workload.md)
 - [Inputs that cost far more than their size](design/limits.md)
 - [Liveness and routing](design/liveness-and-routing.md)
 - [The load generator](design/load-generator.md)

@@ -85,8 +85,7 @@ impl Population {
 
     /// The shards in which the system places components.
     pub fn list_shards(&self) -> Vec<ShardId> {
-        let topology = self.context.client.get_topology();
-        topology.iter_kernel_shards().filter(|shard| !topology.shards[shard].is_dedicated).collect()
+        self.context.list_shards()
     }
 
     /// Spawns one `bench-counter` for each placement and successor.
@@ -124,6 +123,7 @@ impl Population {
         let counters = map_concurrently(requests, async |(actor, (placement, successor))| {
             let arguments = StartArguments { successor: successor.map(|next| next.root.clone()) };
             let (labels, session) = (labels.clone(), Some(self.session.clone()));
+            let placement = self.context.restrict_placement(placement, actor);
             let options = SpawnOptions { labels, placement, session };
             let spawned = self.operator.spawn(module, &arguments, options).await?;
             let version = Version { incarnation: 1, module: MODULE };

@@ -85,16 +85,16 @@ pub async fn deploy_components(
     let operator = Operator::new(&context.client);
     let shard = context.client.get_topology().choose_shard()?;
     let session = operator.get_pool().get_session(shard).await?;
-    let get_spawn_options = |role: &str, placement| SpawnOptions {
+    let get_spawn_options = |role: &str, placement, index| SpawnOptions {
         labels: [("role".to_owned(), role.to_owned())].into(),
-        placement,
+        placement: context.restrict_placement(placement, index),
         session: Some(session.clone()),
     };
     let placement = context.choose_hub_placement(hub_placement, "lifecycle-hubs").await?;
     let spawner = session.import(Capability::Spawner).await?;
     let arguments = HubArguments { spawner, contract_module };
-    let hubs = map_concurrently(0..hub_count, async |_| {
-        Ok(operator.spawn(hub_v1, &arguments, get_spawn_options("hub", placement)).await?)
+    let hubs = map_concurrently(0..hub_count, async |index| {
+        Ok(operator.spawn(hub_v1, &arguments, get_spawn_options("hub", placement, index)).await?)
     })
     .await?;
 
@@ -102,8 +102,8 @@ pub async fn deploy_components(
     let mut components = Vec::new();
     for first_index in (0..account_count).step_by(BATCH_SIZE as usize) {
         let indexes = first_index..account_count.min(first_index + BATCH_SIZE);
-        let accounts = map_concurrently(indexes, async |_| {
-            let options = get_spawn_options("account", Placement::Any);
+        let accounts = map_concurrently(indexes, async |index| {
+            let options = get_spawn_options("account", Placement::Any, index);
             Ok(operator.spawn(account_v1, &arguments, options).await?)
         })
         .await?;

@@ -18,7 +18,7 @@ use crate::{
         forgery::probe_forged_names,
         ramp::{RampResult, StepFigures},
         remote_generators::RemoteGenerators,
-        spare_shards::add_spare_shards,
+        spare_shards::choose_spare_shards,
         target::LocalTarget,
         worker_pool::WorkerPool,
     },
@@ -50,8 +50,12 @@ impl<W: Workload> Coordinator<'_, W> {
     ) -> Result<Report> {
         let Self { ref workload, ref environment, thread_count, .. } = *self;
         let recorder = history.create_recorder();
-        let context =
-            &environment.clone().create_context(environment.worker_count, recorder).await?;
+        let mut context =
+            environment.clone().create_context(environment.worker_count, recorder).await?;
+        if self.fault_options.faults.contains(&FaultKind::LoseShard) {
+            context.spare_shards = choose_spare_shards(&context.client.get_topology())?.into();
+        }
+        let context = &context;
         let (deployment, mut controller) =
             run_phase("deployment", context, workload.deploy(context)).await?;
         let deployment = Arc::new(deployment);
@@ -66,12 +70,6 @@ impl<W: Workload> Coordinator<'_, W> {
             }
             None => RemoteGenerators::default(),
         };
-        if let Some(target) = self.target
-            && self.fault_options.faults.contains(&FaultKind::LoseShard)
-        {
-            run_phase("addition of spare shards", context, add_spare_shards(context, target))
-                .await?;
-        }
         ResourceUsage::connect_to_nodes(context).await;
         let (schedule, ramp) = warm_up(context, &mut pool, &mut remotes).await?;
         let start_us = schedule.measurement_start_us + ramp.get_duration_us();

@@ -28,7 +28,7 @@ pub enum FaultKind {
     Wipe,
     /// SIGKILL a node, then restart it with an earlier copy of its disk
     Rollback,
-    /// SIGKILL two of three additional nodes, whose shards have no deployed component, then restart them
+    /// SIGKILL two nodes of a shard in which nothing is deployed, then restart them
     LoseShard,
 }
 
@@ -67,7 +67,10 @@ pub(crate) async fn inject_faults(
             break;
         }
         let nodes = match kind {
-            FaultKind::LoseShard => choose_spare_majority(context, target).await?,
+            FaultKind::LoseShard => {
+                let topology = context.client.refresh_topology().await?;
+                choose_spare_majority(&topology, &context.spare_shards)?.into()
+            }
             _ => vec![choose_leader(context, &mut random).await?],
         };
         let node = nodes[0];

@@ -20,12 +20,14 @@ use tokio::{
 use vatwork_client::ClientConfig;
 
 use crate::{
-    Interface, Report, RunOptions,
+    FaultKind, Interface, Report, RunOptions,
     run::{
         coordinator::Coordinator, progress::Progress, remote_generators::join_run,
-        target::LocalTarget, worker_pool::block_on,
+        spare_shards::MIN_NODE_COUNT, target::LocalTarget, worker_pool::block_on,
     },
-    workload::{Clock, LoadOptions, Workload, context::Environment, recorder::History},
+    workload::{
+        Clock, LoadOptions, SessionPlacement, Workload, context::Environment, recorder::History,
+    },
 };
 
 /// Each thread has its own connections, so fewer threads give the nodes larger batches.
@@ -47,6 +49,12 @@ pub fn run_workload<W: Workload>(workload: W, mut options: RunOptions) -> Result
     ensure!(
         options.fault_options.faults.is_empty() || options.load.interface != Interface::Http,
         "--faults requires calls that can be repeated: use --interface http-keyed or grpc"
+    );
+    ensure!(
+        !options.fault_options.faults.contains(&FaultKind::LoseShard)
+            || (options.node_count >= MIN_NODE_COUNT
+                && options.load.sessions == SessionPlacement::TargetShard),
+        "--faults lose-shard requires at least {MIN_NODE_COUNT} nodes, and --sessions target-shard"
     );
     if options.load.concurrency.is_none() {
         options.load.rate.get_or_insert(workload.get_default_rate(options.load.scale));

@@ -1,61 +1,50 @@
-//! The shards that `--faults lose-shard` stops. Shards share their nodes, so these get nodes of their own.
-//! They are added after the workload's components and sessions, so only later spawns can use them.
+//! The shards that `--faults lose-shard` stops. Shards share their nodes, so the workload deploys nothing in any
+//! shard of the two nodes that are killed.
 
 use anyhow::{Context as _, Result};
-use vatwork_client::Operator;
-use vatwork_launcher::LocalCluster;
-use vatwork_types::NodeId;
+use vatwork_api::{ShardRoute, Topology};
+use vatwork_types::{NodeId, ShardId};
 
-use crate::{run::target::LocalTarget, workload::Context};
+/// A smaller cluster has no two nodes that leave a shard untouched.
+pub(crate) const MIN_NODE_COUNT: u32 = 6;
 
-const SPARE_NODE_COUNT: usize = 3;
-
-/// Gives the new nodes as many shards as the others have, so that no replica moves to them.
-pub(crate) async fn add_spare_shards(context: &Context, target: &LocalTarget) -> Result<()> {
-    let topology = context.client.refresh_topology().await?;
-    let shard_count =
-        (topology.iter_kernel_shards().count() * SPARE_NODE_COUNT).div_ceil(topology.nodes.len());
-    context.report_progress(format!("Adding {SPARE_NODE_COUNT} nodes and {shard_count} shards"));
-    for _ in 0..SPARE_NODE_COUNT {
-        target.run_blocking(LocalCluster::add_node).await?;
-    }
-    target.run_blocking(LocalCluster::wait_until_ready).await?;
-    let operator = Operator::new(&context.client);
-    for index in 0..shard_count {
-        let shard = operator.add_shard(&format!("spare-{index}"), false).await?;
-        target.spare_shards.borrow_mut().push(shard);
-    }
-    context.client.refresh_topology().await?;
-    Ok(())
+/// Yields each two replicas of each shard that `accepts` selects, starting with the highest nodes.
+fn iter_pairs(
+    topology: &Topology,
+    accepts: impl Fn(&ShardId) -> bool,
+) -> impl Iterator<Item = [NodeId; 2]> {
+    let routes =
+        topology.iter_kernel_shards().filter(accepts).map(|shard| &topology.shards[&shard]);
+    let mut pairs = Vec::from_iter(routes.flat_map(|ShardRoute { replicas, .. }| {
+        (0..replicas.len()).map(|index| [replicas[index], replicas[(index + 1) % replicas.len()]])
+    }));
+    pairs.sort_by_key(|pair| std::cmp::Reverse(pair[0].min(pair[1])));
+    pairs.into_iter()
 }
 
-/// Returns two nodes that are a majority of a spare shard, and of no other shard. If possible, they
-/// lead no other shard either.
-pub(crate) async fn choose_spare_majority(
-    context: &Context,
-    target: &LocalTarget,
-) -> Result<Vec<NodeId>> {
-    let topology = context.client.refresh_topology().await?;
-    let spare_shards = target.spare_shards.borrow();
-    let (spare, used): (Vec<_>, Vec<_>) =
-        topology.shards.iter().partition(|(shard, _)| spare_shards.contains(shard));
-    let pairs = spare.iter().flat_map(|(_, route)| {
-        let replicas = &route.replicas;
-        (0..replicas.len()).map(|index| [replicas[index], replicas[(index + 1) % replicas.len()]])
+fn count_members(route: &ShardRoute, pair: [NodeId; 2]) -> usize {
+    pair.iter().filter(|node| route.replicas.contains(node)).count()
+}
+
+/// Returns the shards of the two highest nodes that have one in common. The control group starts on the lowest.
+pub(crate) fn choose_spare_shards(topology: &Topology) -> Result<Vec<ShardId>> {
+    let pair = iter_pairs(topology, |_| true).next().context("the cluster has no shard")?;
+    let (spare, used): (Vec<_>, Vec<_>) = topology
+        .iter_kernel_shards()
+        .partition(|shard| count_members(&topology.shards[shard], pair) > 0);
+    anyhow::ensure!(!used.is_empty(), "every shard has a replica on nodes={pair:?}: add --shards");
+    Ok(spare)
+}
+
+/// Returns two nodes that are a majority of a spare shard, and of no other group. Replicas may have moved meanwhile.
+pub(crate) fn choose_spare_majority(topology: &Topology, spare: &[ShardId]) -> Result<[NodeId; 2]> {
+    let used = || topology.shards.iter().filter(|(shard, _)| !spare.contains(shard));
+    let pairs = iter_pairs(topology, |shard| spare.contains(shard)).filter(|pair| {
+        used().all(|(_, route)| 2 * count_members(route, *pair) < route.replicas.len())
     });
-    let is_harmless = |pair: &[NodeId; 2]| {
-        used.iter().all(|(_, route)| {
-            2 * pair.iter().filter(|node| route.replicas.contains(node)).count()
-                < route.replicas.len()
-        })
-    };
-    let count_leaders = |pair: &[NodeId; 2]| {
-        used.iter()
-            .filter(|(_, route)| route.leader.is_some_and(|node| pair.contains(&node)))
-            .count()
-    };
-    let pair = pairs.filter(is_harmless).min_by_key(count_leaders);
-    pair.map(Vec::from).with_context(|| {
-        format!("each majority of spare_shards={spare_shards:?} is also one of another shard")
+    let count_replicas =
+        |pair: &_| used().map(|(_, route)| count_members(route, *pair)).sum::<usize>();
+    pairs.min_by_key(count_replicas).with_context(|| {
+        format!("each majority of spare_shards={spare:?} is also one of another shard")
     })
 }

@@ -4,7 +4,7 @@ use std::{cell::RefCell, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Error, Result, anyhow};
 use vatwork_launcher::{ClusterOptions, LocalCluster};
-use vatwork_types::{NodeId, ShardId};
+use vatwork_types::NodeId;
 
 use crate::{FaultKind, RunOptions};
 
@@ -13,8 +13,6 @@ pub(crate) struct LocalTarget {
     pub cluster: Arc<LocalCluster>,
     /// The nodes that an injected fault may have stopped.
     pub faulty_nodes: RefCell<Vec<NodeId>>,
-    /// The shards that `--faults lose-shard` may stop.
-    pub spare_shards: RefCell<Vec<ShardId>>,
 }
 
 impl LocalTarget {
@@ -26,11 +24,7 @@ impl LocalTarget {
             node_arguments: options.node_arguments.clone(),
             ..ClusterOptions::new(binary, directory.join("cluster"), options.node_count)
         })?;
-        Ok(Self {
-            cluster: cluster.into(),
-            faulty_nodes: RefCell::default(),
-            spare_shards: RefCell::default(),
-        })
+        Ok(Self { cluster: cluster.into(), faulty_nodes: RefCell::default() })
     }
 
     /// Runs a launcher operation, all of which block, on another thread.

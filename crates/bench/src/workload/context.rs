@@ -53,6 +53,7 @@ impl Environment {
             progress,
             session_count,
             other_clients: Arc::default(),
+            spare_shards: Arc::default(),
         })
     }
 }
@@ -69,6 +70,8 @@ pub struct Context {
     pub worker_count: u32,
     pub(crate) config: Arc<ClientConfig>,
     pub(crate) progress: Progress,
+    /// The shards that a fault will stop. Only the controller knows them.
+    pub(crate) spare_shards: Arc<[ShardId]>,
     session_count: Arc<AtomicU32>,
     other_clients: Arc<Mutex<Vec<Client>>>,
 }
@@ -137,6 +140,24 @@ impl Context {
     pub async fn open_session(&self, shard: ShardId) -> Result<Session> {
         let options = SessionOptions { shard: Some(shard), ..self.get_session_options() };
         Ok(self.client.open_session(options).await?)
+    }
+
+    /// The shards that the workload can deploy in.
+    pub fn list_shards(&self) -> Vec<ShardId> {
+        let topology = self.client.get_topology();
+        let is_usable = |shard: &ShardId| {
+            !topology.shards[shard].is_dedicated && !self.spare_shards.contains(shard)
+        };
+        topology.iter_kernel_shards().filter(is_usable).collect()
+    }
+
+    /// Keeps the component with `index` out of the spare shards.
+    pub fn restrict_placement(&self, placement: Placement, index: u32) -> Placement {
+        if self.spare_shards.is_empty() || !matches!(placement, Placement::Any) {
+            return placement;
+        }
+        let shards = self.list_shards();
+        Placement::Shard(shards[index as usize % shards.len()].0)
     }
 
     /// Adds the dedicated shard named `name`, if `placement` needs one.

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, anyhow, ensure};
 use vatwork_bench::{
-    HubPlacement, Interface, Report, RunOptions,
+    FaultKind, HubPlacement, Interface, Report, RunOptions,
     counters::{Counters, FanIn, FanInOptions, NoisyNeighbor, NoisyNeighborOptions},
     lifecycle::{Lifecycle, LifecycleOptions},
     run_workload,
@@ -65,6 +65,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             ensure!(
                 options.load.interface == Interface::Grpc,
                 "workload=settlement requires --interface grpc"
+            );
+            ensure!(
+                !options.fault_options.faults.contains(&FaultKind::LoseShard),
+                "workload=settlement uses every shard: use --faults lose-shard with another workload"
             );
             run_workload(Settlement::new(settlement, hub_placement), *options)
         }

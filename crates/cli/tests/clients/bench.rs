@@ -158,6 +158,7 @@ fn invalid_input_is_refused_with_its_cause() {
         ("bench call --nodes 1 --faults kill", "at least 3 nodes"),
         ("bench call --interface http --faults kill", "http-keyed"),
         ("bench settlement --interface http", "--interface grpc"),
+        ("bench lifecycle --faults lose-shard", "at least 6 nodes"),
         ("bench lifecycle --hubs 0", "--hubs"),
         ("bench call --report missing/plot.svg", "report=\"missing/plot.svg\""),
         ("bench call --config missing.toml", "missing.toml"),
@@ -252,7 +253,7 @@ fn settlement_checks_trades_between_markets_from_independent_clients() {
 fn lifecycle_checks_each_trade_through_upgrades_and_the_loss_of_a_shard() {
     let directory = tempdir().unwrap();
     let arguments = format!(
-        "bench lifecycle {SMALL_RUN} --rate 100 --hubs 2 --shards 2 --deadline 1 --upgrade-interval 1 \
+        "bench lifecycle {SMALL_RUN} --rate 100 --hubs 2 --nodes 6 --shards 6 --deadline 1 --upgrade-interval 1 \
          --allow-missed-deadlines --faults lose-shard --fault-delay 0.5 --fault-duration 1 \
          --fault-interval 0.5"
     );
