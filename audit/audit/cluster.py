@@ -21,6 +21,8 @@ from typing import Any, TypeVar
 CLIENT_PORT, PEER_PORT, PROXIED_PEER_PORT = 21400, 21401, 21402
 RECOVERY_PREVIEW_COUNT = 10
 MAX_NODE_COUNT = 24
+# For a scenario that needs the control group on the nodes of shard 1, or away from those of another shard.
+SMALL_CONTROL_GROUP = ("--extra-control-voters", "false")
 
 
 @dataclass

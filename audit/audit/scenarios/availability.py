@@ -200,13 +200,13 @@ async def run_latent_corruption(context: Context) -> None:
 
 @register_scenario("availability")
 async def run_control_group_loss(context: Context) -> None:
-    """Seven nodes: two of the control group's nodes are down for 15 s, and a third node restarts."""
+    """Seven nodes: most of the control group's nodes are down for 15 s."""
     await context.set_up(7, shard_count=7)
     cluster = context.cluster
     context.workload.start_clients(has_upgrades=False, has_sessions=False)
     await asyncio.sleep(3)
     control_nodes = (await cluster.get_shard_status(0))["replicas"]
-    outages = asyncio.gather(*(faults.kill_node(context, node, 15) for node in control_nodes[:2]))
+    outages = asyncio.gather(*(faults.kill_node(context, node, 15) for node in control_nodes[:3]))
     await asyncio.sleep(12)
     shards = await cluster.list_shards()
     context.record_measurement("unavailable_shards", [s["shard"] for s in shards if s["health"] == "unavailable"])

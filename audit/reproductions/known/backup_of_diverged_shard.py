@@ -10,13 +10,15 @@ import time
 
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
 
+from audit.cluster import SMALL_CONTROL_GROUP
+
 PAYMENT_PATH = "/v1/components/payer/call/send_payment"
 TOTAL_BALANCE = 101
 
 
 def reproduce():
     module = build_module("wallet")
-    cluster = Cluster(6, shard_count=2, has_proxy=True)
+    cluster = Cluster(6, node_flags=SMALL_CONTROL_GROUP, shard_count=2, has_proxy=True)
     cluster.deploy_component("payee", module, 1, balance=0)
     cluster.deploy_component("payer", module, 2, balance=TOTAL_BALANCE, payee=refer_to("payee"))
     *other_shards, shard = cluster.list_shards()

@@ -14,9 +14,11 @@ from pathlib import Path
 
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
 
+from audit.cluster import SMALL_CONTROL_GROUP
+
 
 def reproduce():
-    module, cluster = build_module("party"), Cluster(9, shard_count=3)
+    module, cluster = build_module("party"), Cluster(9, node_flags=SMALL_CONTROL_GROUP, shard_count=3)
     shards = cluster.list_shards()
     lost = [shard for shard in shards[1:] if not set(shard["replicas"]) & set(shards[0]["replicas"])]
     intact = next(shard for shard in shards[1:] if shard not in lost)

@@ -9,6 +9,8 @@ import time
 
 from support import IS_CONTROL, Cluster, build_module, run_reproduction, wait_until
 
+from audit.cluster import SMALL_CONTROL_GROUP
+
 BATCH_COUNT, BATCH_SIZE = 600, 4
 
 
@@ -32,7 +34,7 @@ def create_archive(module):
 
 def reproduce():
     archive, hub = create_archive(build_module("factory"))
-    target = Cluster(9, shard_count=3)
+    target = Cluster(9, node_flags=SMALL_CONTROL_GROUP, shard_count=3)
     *other_shards, shard = target.list_shards()
     assert all(set(other["replicas"]).isdisjoint(shard["replicas"]) for other in other_shards)
     # The archive has no rows for this shard, so only the last step of the restore waits for it.

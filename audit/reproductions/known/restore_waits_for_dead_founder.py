@@ -3,6 +3,8 @@
 
 from support import COUNTER_V1, IS_CONTROL, Cluster, run_reproduction
 
+from audit.cluster import SMALL_CONTROL_GROUP
+
 
 def reproduce():
     source = Cluster(1, shard_count=12)
@@ -10,7 +12,7 @@ def reproduce():
     source.call_method("counter", "increment", amount=5)
     source.query_json("backup", archive := source.scratch_directory / "archive")
     source.stop_node(1)
-    target = Cluster(5)
+    target = Cluster(5, node_flags=SMALL_CONTROL_GROUP)
     node = next(node for node in target.nodes if node not in target.get_shard_status(0)["replicas"])
     if not IS_CONTROL:
         target.stop_node(node)

@@ -12,6 +12,8 @@ import time
 
 from support import COUNTER_V1, IS_CONTROL, Cluster, run_reproduction
 
+from audit.cluster import SMALL_CONTROL_GROUP
+
 SETTLING_DURATION_S, MEASUREMENT_DURATION_S = 25, 30
 # The client's timeout for a connection is 5 s.
 MAX_LATENCY_S = 4
@@ -29,7 +31,7 @@ def select_paused_nodes(shards):
 
 
 def reproduce():
-    cluster = Cluster(5, shard_count=4)
+    cluster = Cluster(5, node_flags=SMALL_CONTROL_GROUP, shard_count=4)
     paused_nodes, *shards = select_paused_nodes(cluster.list_shards())
     for shard in shards:
         cluster.deploy_component(f"counter-{shard}", COUNTER_V1, shard)

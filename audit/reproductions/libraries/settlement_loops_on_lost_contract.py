@@ -8,6 +8,8 @@ import time
 
 from market import IS_CONTROL, Cluster, Market, run_reproduction, wait_until
 
+from audit.cluster import SMALL_CONTROL_GROUP
+
 
 def lose_shard(cluster, write_across_shards):
     *other_shards, shard = cluster.get_status()["shards"]
@@ -31,7 +33,7 @@ def create_in_shard(create_member, shard):
 
 
 def run_scenario():
-    cluster = Cluster(node_count=6, shard_count=2)
+    cluster = Cluster(node_count=6, node_flags=SMALL_CONTROL_GROUP, shard_count=2)
     market = Market(cluster, hub_flags=["--shard", 1])
     buyer, seller = (create_in_shard(market.create_account, 1) for _ in range(2))
     contract = create_in_shard(lambda: market.create_contract([buyer, seller]), 2)

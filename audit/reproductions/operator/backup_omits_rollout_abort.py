@@ -9,10 +9,12 @@ import signal
 
 from support import IS_CONTROL, Cluster, build_agent, run_reproduction, wait_until
 
+from audit.cluster import SMALL_CONTROL_GROUP
+
 
 def run_scenario():
     old_module, new_module = build_agent()
-    cluster = Cluster(node_count=6, shard_count=2)
+    cluster = Cluster(node_count=6, node_flags=SMALL_CONTROL_GROUP, shard_count=2)
     names = ["ledger", *(f"worker-{index}" for index in range(7))]
     for name in names:
         cluster.query_json("deploy", name, old_module, "--shard", 1)

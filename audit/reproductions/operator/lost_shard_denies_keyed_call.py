@@ -9,13 +9,15 @@ import time
 
 from support import IS_CONTROL, Cluster, build_agent, create_root_reference, run_reproduction, wait_until
 
+from audit.cluster import SMALL_CONTROL_GROUP
+
 LOST_SHARD, INTACT_SHARD = 2, 1
 HTTP_REQUEST = ("/v1/components/teller/call/record_entry", {"entry": "payment"}, "invoice-17")
 
 
 def run_scenario():
     module, _ = build_agent()
-    cluster = Cluster(node_count=6, shard_count=2)
+    cluster = Cluster(node_count=6, node_flags=SMALL_CONTROL_GROUP, shard_count=2)
     cluster.query_json("deploy", "ledger", module, "--shard", INTACT_SHARD)
     cluster.query_json("deploy", "teller", module, "--shard", LOST_SHARD)
     *other_shards, shard = cluster.get_status()["shards"]

@@ -11,6 +11,8 @@ import time
 
 from support import IS_CONTROL, Cluster, build_agent, create_root_reference, run_reproduction, wait_until
 
+from audit.cluster import SMALL_CONTROL_GROUP
+
 
 def replace_second_shard(cluster):
     *other_shards, shard = cluster.get_status()["shards"]
@@ -30,7 +32,7 @@ def replace_second_shard(cluster):
 
 def run_scenario():
     old_module, new_module = build_agent()
-    cluster = Cluster(node_count=6, shard_count=2)
+    cluster = Cluster(node_count=6, node_flags=SMALL_CONTROL_GROUP, shard_count=2)
     for name, shard in (("first", 1), ("remote", 2), ("last", 1)):
         cluster.query_json("deploy", name, old_module, "--shard", shard)
 

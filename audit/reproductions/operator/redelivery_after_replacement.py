@@ -9,10 +9,12 @@ import time
 
 from support import IS_CONTROL, Cluster, build_agent, create_root_reference, run_reproduction, wait_until
 
+from audit.cluster import SMALL_CONTROL_GROUP
+
 
 def run_scenario():
     module, _ = build_agent()
-    cluster = Cluster(node_count=6, shard_count=2)
+    cluster = Cluster(node_count=6, node_flags=SMALL_CONTROL_GROUP, shard_count=2)
     ids = {
         name: cluster.query_json("deploy", name, module, "--shard", shard)["component"]
         for name, shard in (("payer", 1), ("payee", 2), ("other", 2))

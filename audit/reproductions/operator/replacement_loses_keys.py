@@ -15,6 +15,8 @@ import time
 from support import IS_CONTROL, Cluster, build_agent, create_root_reference, run_reproduction, wait_until
 from vatwork import Client, errors
 
+from audit.cluster import SMALL_CONTROL_GROUP
+
 # A session with a key is in shard 1 by default.
 LOST_SHARD, INTACT_SHARD = 1, 2
 
@@ -62,7 +64,7 @@ def lose_shard(cluster):
 
 def run_scenario():
     module, _ = build_agent()
-    cluster = Cluster(node_count=6, shard_count=2)
+    cluster = Cluster(node_count=6, node_flags=SMALL_CONTROL_GROUP, shard_count=2)
     cluster.query_json("deploy", "ledger", module, "--shard", INTACT_SHARD)
     cluster.query_json("deploy", "teller", module, "--shard", LOST_SHARD)
     send_payment = pay_with_http if "--http" in sys.argv else pay_with_python

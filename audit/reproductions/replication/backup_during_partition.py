@@ -9,11 +9,13 @@ import asyncio
 
 from harness import COUNTER_MODULE, IS_CONTROL, PromiseViolation, log_event, open_cluster, run_reproduction
 
+from audit.cluster import SMALL_CONTROL_GROUP
+
 CALL_COUNT, TIMEOUT_S = 12, 20
 
 
 async def run_scenario() -> str:
-    async with open_cluster(6, shard_count=2, has_proxy=True) as (cluster, http):
+    async with open_cluster(6, node_flags=SMALL_CONTROL_GROUP, shard_count=2, has_proxy=True) as (cluster, http):
         control, *shards = await cluster.list_shards()
         entry = next(entry for entry in shards if not set(entry["replicas"]) & set(control["replicas"]))
         deployment = await cluster.query_json("deploy", "counter", COUNTER_MODULE, "--shard", entry["shard"])

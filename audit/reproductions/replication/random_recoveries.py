@@ -30,7 +30,7 @@ from pathlib import Path
 from harness import BINARY, PromiseViolation, log_event, print_status, require_healthy, run_reproduction, wait_until
 
 from audit.builds import compile_module
-from audit.cluster import CLIENT_PORT, Cluster, open_temporary_cluster
+from audit.cluster import CLIENT_PORT, SMALL_CONTROL_GROUP, Cluster, open_temporary_cluster
 from audit.faults import list_directions
 from audit.http_client import HttpClient
 
@@ -385,7 +385,7 @@ SCENARIOS = {
 
 
 async def reproduce():
-    with open_temporary_cluster(Cluster, BINARY) as cluster:
+    with open_temporary_cluster(Cluster, BINARY, SMALL_CONTROL_GROUP) as cluster:
         await SCENARIOS[sys.argv[1]](cluster, *sys.argv[2:])
     return "no write was lost outside the limits, no name was repeated and no monitor fired"
 

@@ -21,7 +21,7 @@ from harness import (
     wait_until,
 )
 
-from audit.cluster import CLIENT_PORT, PEER_PORT, Cluster
+from audit.cluster import CLIENT_PORT, PEER_PORT, SMALL_CONTROL_GROUP, Cluster
 
 FOUNDERS = {1, 2, 3}
 ADDED_RACKS = {4: "rack-1", 5: "rack-1", 6: "rack-2", 7: "rack-2"}
@@ -54,7 +54,7 @@ async def wait_for_founder_replica_count(cluster: Cluster, expected_count: int) 
 
 
 async def run_scenario() -> str:
-    async with open_cluster(len(FOUNDERS), shard_count=3, domain_count=1) as (cluster, http):
+    async with open_cluster(len(FOUNDERS), node_flags=SMALL_CONTROL_GROUP, shard_count=3, domain_count=1) as (cluster, http):
         await deploy_counter(cluster, "counter", 1)
         await http.call_method("counter", "increment", amount=100)
         await add_nodes(cluster)

@@ -11,6 +11,8 @@ import time
 
 from harness import IS_CONTROL, PromiseViolation, deploy_counter, log_event, open_cluster, run_reproduction
 
+from audit.cluster import SMALL_CONTROL_GROUP
+
 NODE_COUNT = 9
 PARTITION_DURATION_S = 40
 
@@ -22,7 +24,7 @@ def list_gossip_neighbours(node: int) -> set[int]:
 
 
 async def run_scenario() -> str:
-    async with open_cluster(NODE_COUNT, has_proxy=True) as (cluster, http):
+    async with open_cluster(NODE_COUNT, node_flags=SMALL_CONTROL_GROUP, has_proxy=True) as (cluster, http):
         await asyncio.sleep(5)
         control, *shards = await cluster.list_shards()
         entry = next(entry for entry in shards if entry["leader"] not in control["replicas"])

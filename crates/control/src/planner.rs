@@ -4,10 +4,11 @@ use std::{cmp::Reverse, collections::BTreeSet};
 
 use vatwork_types::{
     NodeId, ShardId,
-    cluster_map::{ClusterMap, ShardPlacement},
+    cluster_map::{CONTROL_REPLICA_COUNT, ClusterMap, ShardPlacement},
 };
 
 use crate::{
+    ControlConfig,
     link_health::LinkHealth,
     placement::{ClusterLoad, DeliveryRates, Weight, get_shard_weight},
 };
@@ -25,6 +26,7 @@ pub struct Planner<'a> {
     links: &'a LinkHealth,
     load: ClusterLoad,
     can_start_move: bool,
+    has_extra_control_voters: bool,
 }
 
 type Change = (ShardId, ShardPlacement);
@@ -35,14 +37,14 @@ impl<'a> Planner<'a> {
         rates: &'a DeliveryRates,
         failed_nodes: &'a BTreeSet<NodeId>,
         links: &'a LinkHealth,
-        max_concurrent_moves: usize,
+        config: &ControlConfig,
     ) -> Self {
         // A move without a quorum makes no progress, and must not block the others.
         let moves = map
             .shards
             .values()
             .filter(|placement| placement.is_moving() && map.has_quorum(placement));
-        let can_start_move = moves.count() < max_concurrent_moves;
+        let can_start_move = moves.count() < config.max_concurrent_moves;
         Self {
             map,
             rates,
@@ -50,33 +52,46 @@ impl<'a> Planner<'a> {
             links,
             load: ClusterLoad::from_map(map, rates),
             can_start_move,
+            has_extra_control_voters: config.has_extra_voters,
         }
     }
 
     /// Returns the most urgent change of one shard's placement.
     pub fn find_next_change(&self) -> Option<Change> {
-        self.find_change(Self::shrink_shard)
-            .or_else(|| self.find_change(Self::repair_shard))
+        self.find_change(|shard, placement| self.shrink_shard(shard, placement))
+            .or_else(|| self.find_change(|shard, placement| self.repair_shard(shard, placement)))
             .or_else(|| self.redirect_blocked_move())
-            .or_else(|| self.find_change(Self::spread_shard))
+            .or_else(|| self.find_change(|_, placement| self.spread_shard(placement)))
+            .or_else(|| self.separate_control_group())
             .or_else(|| self.balance_replicas())
             .or_else(|| self.balance_leaders())
     }
 
     fn find_change(
         &self,
-        plan_shard: fn(&Self, &ShardPlacement) -> Option<ShardPlacement>,
+        plan_shard: impl Fn(ShardId, &ShardPlacement) -> Option<ShardPlacement>,
     ) -> Option<Change> {
         self.map
             .shards
             .iter()
-            .find_map(|(&shard, placement)| Some((shard, plan_shard(self, placement)?)))
+            .find_map(|(&shard, placement)| Some((shard, plan_shard(shard, placement)?)))
+    }
+
+    /// The members that `shard` should have without `absent_nodes`. A group grows by the count
+    /// without the down nodes and shrinks by that without the failed ones, so a restart changes none.
+    fn get_replica_count(&self, shard: ShardId, absent_nodes: &BTreeSet<NodeId>) -> usize {
+        let count_nodes =
+            || self.map.nodes.len() - self.map.draining_nodes.union(absent_nodes).count();
+        match shard == ShardId::CONTROL && self.has_extra_control_voters && count_nodes() >= CONTROL_REPLICA_COUNT {
+            true => CONTROL_REPLICA_COUNT,
+            false => self.map.replica_count as usize,
+        }
     }
 
     /// Removes one member above the replica count: one that is of no use, or else one that shares
     /// its failure domain, or else the busiest follower.
-    fn shrink_shard(&self, placement: &ShardPlacement) -> Option<ShardPlacement> {
-        if placement.replicas.len() <= self.map.replica_count as usize
+    fn shrink_shard(&self, shard: ShardId, placement: &ShardPlacement) -> Option<ShardPlacement> {
+        if placement.replicas.len() <= self.get_replica_count(shard, self.failed_nodes)
             || placement.is_forming()
             || !self.map.has_quorum(placement)
         {
@@ -100,12 +115,12 @@ impl<'a> Planner<'a> {
     }
 
     /// Replaces a failed or draining member, or adds a missing one.
-    fn repair_shard(&self, placement: &ShardPlacement) -> Option<ShardPlacement> {
+    fn repair_shard(&self, shard: ShardId, placement: &ShardPlacement) -> Option<ShardPlacement> {
         let find_member = |nodes| placement.replicas.intersection(nodes).next().copied();
         let outgoing =
             find_member(self.failed_nodes).or_else(|| find_member(&self.map.draining_nodes));
         let needs_repair =
-            outgoing.is_some() || placement.replicas.len() < self.map.replica_count as usize;
+            outgoing.is_some() || placement.replicas.len() < self.get_replica_count(shard, &self.map.down_nodes);
         if !needs_repair || placement.is_forming() || !self.map.has_quorum(placement) {
             return None;
         }
@@ -166,6 +181,35 @@ impl<'a> Planner<'a> {
                 return None;
             }
             self.create_move(placement, members, Some(incoming))
+        })
+    }
+
+    /// Moves a voter of the control group, if the loss of any one shard's nodes then leaves it a majority.
+    fn separate_control_group(&self) -> Option<Change> {
+        let (_, placement) = self.map.shards.first_key_value()?;
+        let is_separate = |voters: &BTreeSet<NodeId>| {
+            let mut shards = self.map.shards.values().skip(1);
+            shards.all(|shard| 2 * shard.replicas.intersection(voters).count() < voters.len())
+        };
+        if placement.replicas.len() < CONTROL_REPLICA_COUNT
+            || !self.is_stable(placement)
+            || is_separate(&placement.replicas)
+        {
+            return None;
+        }
+        placement.replicas.iter().rev().find_map(|&outgoing| {
+            let members = exclude_node(&placement.replicas, Some(outgoing));
+            let count_conflicts = |node| self.load.count_domain_conflicts(node, &members);
+            let candidates = self.load.nodes.iter().filter(|&(&node, load)| {
+                load.is_eligible
+                    && !placement.replicas.contains(&node)
+                    && !self.has_failed_link(placement, node)
+                    && count_conflicts(node) <= count_conflicts(outgoing)
+            });
+            let (&incoming, _) = candidates
+                .take(MAX_BALANCING_CANDIDATE_COUNT)
+                .find(|&(&node, _)| is_separate(&(&members | &[node].into())))?;
+            Some((ShardId::CONTROL, self.create_move(placement, members, Some(incoming))?))
         })
     }
 

@@ -112,6 +112,7 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
     replication.spare_append_delay = Duration::from_millis(config.spare_append_delay_ms.into());
     replication.snapshot_bytes_per_second = u64::from(config.snapshot_mib_per_s.get()) << 20;
     host_config.has_lost_store = store.replaces_lost_store();
+    host_config.control.has_extra_voters = config.extra_control_voters;
     host_config.control.replacement_timeout =
         Duration::from_secs(config.replacement_timeout_s.get().into());
     host_config

@@ -103,6 +103,7 @@ impl Scenario {
             control: ControlConfig {
                 replacement_timeout: choose_duration(random, [100, 2000, 20_000]),
                 max_concurrent_moves: choose_value(random, [1, 8]),
+                ..ControlConfig::default()
             },
             step_count,
             step_interval: Delay::new(
@@ -178,7 +179,8 @@ impl Scenario {
             config.kernel.storage_quota_bytes = quota_bytes;
         }
         config.replication = self.replication.clone();
-        config.control = self.control.clone();
+        // A data loss leaves one voter of a group. Four nodes would include all those of some shard.
+        config.control = ControlConfig { has_extra_voters: !self.has_data_loss, ..self.control.clone() };
         if !config.bootstrap.nodes.contains_key(&config.node) {
             let older_nodes = (1..config.node.0).map(NodeId);
             config.seeds = older_nodes.map(|peer| (peer, format!("peer-{peer}"))).collect();

@@ -9,6 +9,8 @@ use crate::{ClientId, NodeId, ShardId, TokenId, format::ClusterFormat, recovery:
 /// Added to the map's version by a forced recovery of the control group. It exceeds all other steps
 /// that the remaining nodes have missed.
 pub const RECOVERY_VERSION_STEP: u64 = 1 << 40;
+/// The voters of the control group in a cluster with that many nodes, whatever its replica count.
+pub const CONTROL_REPLICA_COUNT: usize = 5;
 /// Why a node that has reached its cluster is not a member.
 pub const ADMISSION_WAIT_MESSAGE: &str = "the cluster has one node, and admits a second only \
     through `vatwork cluster grow`, which revokes every token";

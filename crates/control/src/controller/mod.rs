@@ -342,7 +342,7 @@ impl Controller {
             self.rates = mem::take(&mut self.collected_rates);
             self.rate_deadline = (!self.rates.is_empty()).then(|| now + RATE_COLLECTION_DURATION);
         }
-        let ControlConfig { replacement_timeout, max_concurrent_moves } = self.config;
+        let replacement_timeout = self.config.replacement_timeout;
         let failed_nodes =
             self.health.update_down_nodes(now, replacement_timeout, &mut self.map.down_nodes);
         self.links.remove_expired_links(now);
@@ -352,7 +352,7 @@ impl Controller {
                 &self.rates,
                 failed_nodes,
                 &self.links,
-                max_concurrent_moves,
+                &self.config,
             );
             let Some((shard, placement)) = planner.find_next_change() else { return false };
             tracing::info!(%shard, ?placement, "placement changed");

@@ -30,10 +30,15 @@ fn count_leaders(map: &ClusterMap) -> Vec<usize> {
 }
 
 fn assert_domain_count(map: &ClusterMap, expected: usize) {
-    for placement in map.shards.values() {
+    for (&shard, placement) in &map.shards {
         let domains: BTreeSet<_> =
             placement.replicas.iter().map(|node| &map.nodes[node].failure_domain).collect();
-        assert_eq!((placement.replicas.len(), domains.len()), (3, expected), "{placement:?}");
+        match shard == ShardId::CONTROL && placement.replicas.len() == 5 {
+            true => assert!(domains.len() >= expected, "{placement:?}"),
+            false => {
+                assert_eq!((placement.replicas.len(), domains.len()), (3, expected), "{placement:?}")
+            }
+        }
         assert!(placement.replicas.contains(&placement.preferred_leader));
     }
 }
@@ -93,7 +98,7 @@ fn groups_grow_as_nodes_join_and_shrink_across_failure_domains() {
     for replica_count in [3, 5, 3] {
         fixture.execute_request(ControlRequest::SetReplicaCount { replica_count });
         fixture.complete_moves();
-        let mut placements = fixture.map.shards.values();
+        let mut placements = fixture.map.shards.values().skip(1);
         assert!(placements.all(|placement| placement.replicas.len() == replica_count as usize));
     }
     assert_domain_count(&fixture.map, 3);
@@ -176,7 +181,40 @@ fn a_shard_without_a_quorum_keeps_its_placement() {
     fixture.report_unreachable(NodeId(5), false);
     fixture.report_unreachable(NodeId(6), false);
     fixture.run_for(Duration::from_secs(60));
-    assert_eq!(fixture.map.shards, initial_shards);
+    assert!(fixture.map.shards.iter().skip(1).eq(initial_shards.iter().skip(1)));
+}
+
+#[test]
+fn control_group_has_five_voters_while_five_nodes_work() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=4, 4));
+    let settle = |fixture: &mut Fixture, duration_s| {
+        fixture.run_for(Duration::from_secs(duration_s));
+        fixture.complete_moves();
+        fixture.map.shards[&ShardId::CONTROL].replicas.clone()
+    };
+    assert_eq!(settle(&mut fixture, 0).len(), 3);
+    fixture.send_report(NodeId(5), |_| {});
+    assert_eq!(settle(&mut fixture, 0).len(), 5);
+    fixture.report_unreachable(NodeId(2), false);
+    assert_eq!(settle(&mut fixture, 10).len(), 5);
+    let voters = settle(&mut fixture, 20);
+    assert!(voters.len() == 3 && !voters.contains(&NodeId(2)), "{voters:?}");
+    fixture.replace_leader();
+    assert_eq!(settle(&mut fixture, 0), voters);
+    fixture.send_report(NodeId(2), |_| {});
+    assert_eq!(settle(&mut fixture, 0).len(), 5);
+}
+
+#[test]
+fn no_shard_has_the_nodes_of_a_control_majority() {
+    for (node_count, domain_count) in [(9, 9), (9, 3), (12, 3), (80, 80), (80, 3), (1000, 5)] {
+        let domains = (0..node_count).map(|index| index % domain_count);
+        let map = Fixture::new(create_bootstrap(domains, node_count)).map;
+        let voters = &map.shards[&ShardId::CONTROL].replicas;
+        let shards = map.shards.values().skip(1);
+        let overlap = shards.map(|shard| shard.replicas.intersection(voters).count()).max();
+        assert!(voters.len() == 5 && overlap < Some(3), "node_count={node_count} {voters:?}");
+    }
 }
 
 #[test]

@@ -7,27 +7,28 @@ use vatwork_types::{NodeId, ShardId};
 
 use crate::{client::Counter, setup::start_cluster};
 
-/// Returns the most packets per second that an idle node sends, and its most active peers.
-fn measure_idle_cost(node_count: u32) -> (u64, usize) {
-    const DURATION_S: u64 = 10;
-    let mut cluster = start_cluster(node_count);
-    cluster.run_for(Duration::from_secs(65));
-    let earlier_statuses = cluster.get_statuses();
-    cluster.run_for(Duration::from_secs(DURATION_S));
-    let statuses = cluster.get_statuses();
-    let packet_counts = statuses.iter().map(|(node, status)| {
-        status.counters.sent_packet_count - earlier_statuses[node].counters.sent_packet_count
-    });
-    let peer_counts = statuses.values().map(|status| status.peers.len());
-    (packet_counts.max().unwrap() / DURATION_S, peer_counts.max().unwrap())
-}
-
 #[test]
 fn the_idle_cost_of_a_node_does_not_grow_with_the_cluster() {
+    const DURATION_S: u64 = 10;
+    /// A voter of the control group shares a group with up to four more nodes.
+    const CONTROL_PEER_COUNT: u64 = 4;
+    const HEARTBEATS_PER_S: u64 = 7;
     for node_count in [12, 150] {
-        let (packet_rate, peer_count) = measure_idle_cost(node_count);
-        println!("node_count={node_count} packet_rate={packet_rate} peer_count={peer_count}");
-        assert!(packet_rate <= 18 && peer_count <= 8);
+        let mut cluster = start_cluster(node_count);
+        cluster.run_for(Duration::from_secs(65));
+        let earlier_statuses = cluster.get_statuses();
+        cluster.run_for(Duration::from_secs(DURATION_S));
+        let voters = cluster.get_map().shards[&ShardId::CONTROL].replicas.clone();
+        for (node, status) in cluster.get_statuses() {
+            let earlier_count = earlier_statuses[&node].counters.sent_packet_count;
+            let packet_rate = (status.counters.sent_packet_count - earlier_count) / DURATION_S;
+            let peer_count = status.peers.len() as u64;
+            let extra_count = if voters.contains(&node) { CONTROL_PEER_COUNT } else { 0 };
+            assert!(
+                packet_rate <= 18 + extra_count * HEARTBEATS_PER_S && peer_count <= 8 + extra_count,
+                "node_count={node_count} node={node} packet_rate={packet_rate} peer_count={peer_count}"
+            );
+        }
     }
 }
 

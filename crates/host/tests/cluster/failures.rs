@@ -1,9 +1,9 @@
 //! Crashes, partitions, packet loss and lost disks.
 //!
-//! With 6 nodes, the control group and the odd shards are on nodes 1 to 3, and the even shards on
-//! nodes 4 to 6. Node 4 leads shard 2. With 3 nodes, each node leads the shard of its own number.
+//! With 6 nodes, the control group is on nodes 1 to 5, the odd shards on 1 to 3, and the even ones on
+//! 4 to 6. Node 4 leads shard 2. With 3 nodes, each node leads the shard of its own number.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use rand::Rng;
 use vatwork_types::{
@@ -154,6 +154,28 @@ fn shards_serve_fail_over_and_restart_while_the_control_group_is_down() {
     let control_summary = &cluster.get_shard_summaries()[0];
     assert_eq!(control_summary.health, ShardHealth::Unavailable);
     assert_eq!(control_summary.waiting_for[0], "node=1 is unreachable");
+}
+
+#[test]
+fn traffic_between_shards_outlasts_a_control_outage_of_many_leases() {
+    let mut cluster = start_cluster(15);
+    cluster.run_for(Duration::from_secs(3));
+    let map = cluster.get_map();
+    let voters = &map.shards[&ShardId::CONTROL].replicas;
+    // The three voters that share no kernel shard.
+    let mut lost_nodes = BTreeSet::new();
+    for &voter in voters {
+        let mut shards = map.iter_node_shards(voter).skip(1);
+        if shards.all(|shard| map.shards[&shard].replicas.is_disjoint(&lost_nodes)) {
+            lost_nodes.insert(voter);
+        }
+    }
+    let mut counter = Counter::deploy(&mut cluster, NodeId(15), ShardId(1), ShardId(2));
+    lost_nodes.iter().for_each(|&node| cluster.crash_node(node));
+    counter.submit_increments(&mut cluster, 1200, Duration::from_millis(100));
+    assert_eq!(cluster.get_shard_summaries()[0].health, ShardHealth::Unavailable);
+    let latencies = counter.verify_increments(&mut cluster);
+    assert!(latencies[1180] < Duration::from_millis(20) && latencies[1200] < FAILOVER_LIMIT);
 }
 
 #[test]

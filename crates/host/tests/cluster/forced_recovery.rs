@@ -111,13 +111,13 @@ fn forced_control_group_of_a_grown_cluster_lists_a_shard_that_its_survivor_has_m
     let mut cluster = start_cluster(1);
     let request = ControlRequest::SetReplicaCount { replica_count: 3 };
     cluster.execute_control(NodeId(1), request).unwrap();
-    (2..=6).for_each(|node| cluster.start_node(NodeId(node)));
+    (2..=9).for_each(|node| cluster.start_node(NodeId(node)));
     cluster.admit_second_node();
     cluster.run_for(Duration::from_secs(60));
     let mut lost_nodes = cluster.get_map().shards[&ShardId::CONTROL].replicas.clone();
-    let gateway = (1..=6).map(NodeId).find(|node| !lost_nodes.contains(node)).unwrap();
-    let survivor = lost_nodes.pop_first().unwrap();
-    cluster.isolate_node(survivor);
+    let gateway = (1..=9).map(NodeId).find(|node| !lost_nodes.contains(node)).unwrap();
+    let survivors @ [survivor, _] = [(); 2].map(|()| lost_nodes.pop_first().unwrap());
+    survivors.into_iter().for_each(|node| cluster.isolate_node(node));
     cluster.run_for(Duration::from_secs(4));
     let shard = (0..10)
         .find_map(|index| {
@@ -125,7 +125,7 @@ fn forced_control_group_of_a_grown_cluster_lists_a_shard_that_its_survivor_has_m
             cluster.execute_control(gateway, request).unwrap();
             let map = cluster.get_map();
             let (&shard, placement) = map.shards.last_key_value().unwrap();
-            (!lost_nodes.is_subset(&placement.replicas)).then_some(shard)
+            (lost_nodes.intersection(&placement.replicas).count() < 2).then_some(shard)
         })
         .unwrap();
     let mut counter = Counter::deploy(&mut cluster, gateway, shard, shard);
@@ -148,10 +148,10 @@ fn forced_control_group_of_a_grown_cluster_lists_a_shard_that_its_survivor_has_m
 
 #[test]
 fn recovery_of_the_control_group_needs_a_key_and_revokes_every_token() {
-    let mut cluster = start_cluster(6);
+    let mut cluster = start_cluster(4);
     let token = create_token(&mut cluster, Grant::Viewer).token;
     cluster.run_for(Duration::from_secs(3));
-    (3..=6).for_each(|node| cluster.isolate_node(NodeId(node)));
+    (3..=4).for_each(|node| cluster.isolate_node(NodeId(node)));
     cluster.execute_control(NodeId(1), ControlRequest::RevokeToken { token }).unwrap();
     let (node, lost_nodes) = (NodeId(4), create_nodes([1, 2]));
     lost_nodes.iter().for_each(|&node| cluster.crash_node(node));

@@ -35,7 +35,10 @@ fn wiped_founders_that_reach_only_each_other_do_not_recreate_their_groups() {
         cluster.network.blocked_links.clear();
         cluster.run_for(Duration::from_secs(30));
         for node in wiped_nodes.map(NodeId) {
-            assert_eq!(cluster.get_statuses()[&node].replicas, [], "node={node}");
+            // The control group survives the loss of nodes 4 to 6, and adds them again.
+            let mut replicas = cluster.get_statuses().remove(&node).unwrap().replicas;
+            replicas.retain(|replica| node.0 <= 3 || replica.shard != ShardId::CONTROL);
+            assert_eq!(replicas, [], "node={node}");
         }
     }
 }

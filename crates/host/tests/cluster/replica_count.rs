@@ -26,9 +26,14 @@ fn wait_for_voter_count(cluster: &mut Cluster, voter_count: usize) {
     cluster.wait_until(|cluster| {
         let statuses = cluster.get_statuses().into_values();
         let replicas = Vec::from_iter(statuses.flat_map(|status| status.replicas));
+        let map = cluster.get_map();
+        let get_count = |shard| match shard == ShardId::CONTROL && map.nodes.len() >= 5 {
+            true => 5,
+            false => voter_count,
+        };
         cluster.is_healthy()
-            && replicas.len() == voter_count * cluster.get_map().shards.len()
-            && replicas.iter().all(|replica| replica.voters.len() == voter_count)
+            && replicas.len() == map.shards.keys().copied().map(get_count).sum::<usize>()
+            && replicas.iter().all(|replica| replica.voters.len() == get_count(replica.shard))
     });
 }
 

@@ -27,23 +27,14 @@ fn list_unready_nodes(cluster: &Cluster) -> Vec<NodeId> {
 }
 
 /// Returns a counter's caller, the caller's shard, and the counter's shard, which shares no node
-/// with that shard or with the control group.
+/// with that shard and holds a minority of the control group.
 fn start_disjoint_shards() -> (Cluster, Counter, ShardId, ShardId) {
     let mut cluster = start_cluster(6);
+    let (source, destination) = (ShardId(3), ShardId(6));
     let map = cluster.get_map();
-    let find_disjoint_shard = |other: ShardId| {
-        let mut shards = map.shards.iter().rev();
-        let shard =
-            shards.find(|(_, shard)| shard.replicas.is_disjoint(&map.shards[&other].replicas));
-        *shard.unwrap().0
-    };
-    let destination = find_disjoint_shard(ShardId::CONTROL);
-    let control = &map.shards[&ShardId::CONTROL];
-    let (&source, placement) = (map.shards.iter())
-        .find(|(_, shard)| {
-            shard.replicas == control.replicas && shard.preferred_leader != control.preferred_leader
-        })
-        .unwrap();
+    let placement = &map.shards[&source];
+    assert!(placement.replicas.is_disjoint(&map.shards[&destination].replicas));
+    assert_ne!(placement.preferred_leader, map.shards[&ShardId::CONTROL].preferred_leader);
     let counter = Counter::deploy(&mut cluster, placement.preferred_leader, source, destination);
     (cluster, counter, source, destination)
 }

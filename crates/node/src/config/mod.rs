@@ -136,6 +136,8 @@ define_settings! {
     spare_append_delay_ms: u8 = 0,
     /// Seconds that a node is down before its replicas move to other nodes [default: 20]
     replacement_timeout_s: NonZeroU32 = const { NonZeroU32::new(20).unwrap() },
+    /// Whether the control group has five voters where there are five nodes [default: true]
+    extra_control_voters: bool = true,
     /// A step of a thread, or a log sync, that takes this long is logged [default: 50]
     slow_step_ms: NonZeroU16 = const { NonZeroU16::new(50).unwrap() },
     /// Least severe level that is logged [default: info]

@@ -7,7 +7,8 @@ use serde_json::json;
 use vatwork_client::{Operator, SHARD_PROPAGATION_TIMEOUT, generate_key};
 use vatwork_launcher::ClusterDirectory;
 use vatwork_types::{
-    NodeId,
+    NodeId, ShardId,
+    cluster_map::CONTROL_REPLICA_COUNT,
     control::{ControlRequest, ControlResponse},
     status::NodeStatus,
 };
@@ -149,8 +150,10 @@ async fn wait_for_resized_shards(
     loop {
         let map = operator.get_committed_cluster_map().await?;
         let sizes = map.get_attainable_replica_count()..=replica_count as usize;
-        let pending_shards = map.shards.values().filter(|placement| {
-            placement.is_moving() || !sizes.contains(&placement.replicas.len())
+        let pending_shards = map.shards.iter().filter(|(shard, placement)| {
+            let size = placement.replicas.len();
+            let has_extra_voters = **shard == ShardId::CONTROL && size == CONTROL_REPLICA_COUNT;
+            placement.is_moving() || !(sizes.contains(&size) || has_extra_voters)
         });
         let pending_count = pending_shards.count();
         if map.replica_count == replica_count && pending_count < limit {
