@@ -182,7 +182,8 @@ fn nodes_from_cluster_init_find_each_other_by_host_name() {
     }
     drop(listeners);
     // The added node is ready only once it has joined through the first.
-    let (cluster, _) = workspace.start_cluster(2);
+    workspace.expect_success("cluster up --nodes 2 --data-dir data");
+    let cluster = LocalCluster::open(BINARY.as_ref(), &workspace.get_data_directory()).unwrap();
     assert_eq!(cluster.get_client_address(NodeId(2)).unwrap(), format!("localhost:{}", ports[3]));
 }
 
