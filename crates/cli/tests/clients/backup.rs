@@ -195,10 +195,12 @@ fn each_restore_issues_names_of_its_own_generation() {
     let first = restore_cluster(3, &path, "first");
     restore_cluster(1, &path, "second");
 
+    let archived_log = first.run("audit --json");
     let later_path = first.get_path("later.backup");
     first.run(&format!("backup {later_path}"));
     let descendant = restore_cluster(1, &later_path, "descendant");
     assert_eq!(descendant.run("call first2 get"), "0");
+    assert!(descendant.run("audit --json").starts_with(&archived_log));
     let audit_log = descendant.run("audit");
     assert_contains(&audit_log, r#"bind name="counter""#);
     assert_eq!(audit_log.matches("restore a backup").count(), 2, "{audit_log}");

@@ -32,8 +32,22 @@ impl Controller {
         AuditRecord { sequence: 0, unix_time_us, token, token_label, action }
     }
 
+    /// Inserts the next `records` of an archive before those that this cluster has written itself, so
+    /// that the archive's keep their sequence numbers.
+    pub(super) fn insert_archived_records(&mut self, records: Vec<AuditRecord>) {
+        let Some(first) = records.first() else { return };
+        let after = first.sequence.saturating_sub(1).to_be_bytes();
+        let rows = Table::AuditRecords.list_rows::<AuditRecord>(&self.state, &after, usize::MAX);
+        if let Some((_, own_record)) = rows.first() {
+            Table::LastAuditSequence.put_row(&mut self.state, &[], &(own_record.sequence - 1));
+        }
+        for record in records.into_iter().chain(rows.into_iter().map(|(_, record)| record)) {
+            self.store_audit_record(record);
+        }
+    }
+
     /// Gives `record` the next sequence number, and returns that.
-    pub(super) fn store_audit_record(&mut self, record: AuditRecord) -> u64 {
+    fn store_audit_record(&mut self, record: AuditRecord) -> u64 {
         let sequence = Table::LastAuditSequence.get_row(&self.state, &[]).unwrap_or(0_u64) + 1;
         let record = AuditRecord { sequence, ..record };
         Table::AuditRecords.put_row(&mut self.state, &sequence.to_be_bytes(), &record);

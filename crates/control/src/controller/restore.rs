@@ -61,7 +61,11 @@ impl Controller {
                 response = Response::Backup(BackupResponse::Generation(generation));
             }
             RestoreStep::Load { chunk_index, chunk } if progress.is_next_chunk(chunk_index)? => {
-                decode_chunk(&chunk)?.into_iter().try_for_each(|row| self.restore_row(row))?;
+                let (audit_rows, rows): (Vec<_>, Vec<_>) = (decode_chunk(&chunk)?.into_iter())
+                    .partition(|(key, _)| Table::AuditRecords.contains_key(key));
+                let records = audit_rows.into_iter().map(parse_value).collect::<Result<_, _>>()?;
+                rows.into_iter().try_for_each(|row| self.restore_row(row))?;
+                self.insert_archived_records(records);
                 progress.loaded_chunk_count += 1;
                 // The shards resume, and place their spawns, before this group's `Finish`.
                 self.mark_dedicated_shards();
@@ -110,9 +114,7 @@ impl Controller {
     }
 
     fn restore_row(&mut self, row @ (key, value): Row<'_>) -> Result<(), RequestError> {
-        if Table::AuditRecords.contains_key(key) {
-            self.store_audit_record(parse_value(row)?);
-        } else if Table::ActionKeys.contains_key(key) {
+        if Table::ActionKeys.contains_key(key) {
             Table::ActionKeys.put_row(&mut self.state, &key[1..], &parse_value::<u64>(row)?);
         } else if Table::TokenHistories.contains_key(key) {
             parse_value::<TokenHistory>(row)?.store_row(&mut self.state);
