@@ -28,6 +28,7 @@ open bugs.
 - [Review of the code's structure](design/code-structure.md)
 - [Separating a component's identity from its location](design/component-location.md)
 - [What a connection can make a node hold](design/connection-budgets.md)
+- [Five voters for the control group](design/control-voters.md)
 - [The cost of flushes and reference trees at 80 shards](design/cost-of-flushes.md)
 - [What the safety changes of 0.2 cost](design/cost-of-safety.md)
 - [Costly requests of tokens that can change nothing](design/costly-requests.md)

@@ -54,7 +54,10 @@ async def wait_for_founder_replica_count(cluster: Cluster, expected_count: int) 
 
 
 async def run_scenario() -> str:
-    async with open_cluster(len(FOUNDERS), node_flags=SMALL_CONTROL_GROUP, shard_count=3, domain_count=1) as (cluster, http):
+    async with open_cluster(len(FOUNDERS), node_flags=SMALL_CONTROL_GROUP, shard_count=3, domain_count=1) as (
+        cluster,
+        http,
+    ):
         await deploy_counter(cluster, "counter", 1)
         await http.call_method("counter", "increment", amount=100)
         await add_nodes(cluster)

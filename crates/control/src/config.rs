@@ -14,6 +14,10 @@ pub struct ControlConfig {
 
 impl Default for ControlConfig {
     fn default() -> Self {
-        Self { replacement_timeout: Duration::from_secs(20), max_concurrent_moves: 8, has_extra_voters: true }
+        Self {
+            replacement_timeout: Duration::from_secs(20),
+            max_concurrent_moves: 8,
+            has_extra_voters: true,
+        }
     }
 }

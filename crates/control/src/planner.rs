@@ -82,7 +82,10 @@ impl<'a> Planner<'a> {
     fn get_replica_count(&self, shard: ShardId, absent_nodes: &BTreeSet<NodeId>) -> usize {
         let count_nodes =
             || self.map.nodes.len() - self.map.draining_nodes.union(absent_nodes).count();
-        match shard == ShardId::CONTROL && self.has_extra_control_voters && count_nodes() >= CONTROL_REPLICA_COUNT {
+        match shard == ShardId::CONTROL
+            && self.has_extra_control_voters
+            && count_nodes() >= CONTROL_REPLICA_COUNT
+        {
             true => CONTROL_REPLICA_COUNT,
             false => self.map.replica_count as usize,
         }
@@ -119,8 +122,8 @@ impl<'a> Planner<'a> {
         let find_member = |nodes| placement.replicas.intersection(nodes).next().copied();
         let outgoing =
             find_member(self.failed_nodes).or_else(|| find_member(&self.map.draining_nodes));
-        let needs_repair =
-            outgoing.is_some() || placement.replicas.len() < self.get_replica_count(shard, &self.map.down_nodes);
+        let needs_repair = outgoing.is_some()
+            || placement.replicas.len() < self.get_replica_count(shard, &self.map.down_nodes);
         if !needs_repair || placement.is_forming() || !self.map.has_quorum(placement) {
             return None;
         }

@@ -145,6 +145,12 @@ impl Peers {
         times.get(times.len().saturating_sub(1) / 2).copied().flatten().unwrap_or_default()
     }
 
+    /// Zero without recent packets.
+    pub fn get_peer_round_trip_time(&self, node: NodeId) -> Duration {
+        let peer = self.peers.get(&node);
+        peer.and_then(|peer| peer.round_trips.get_round_trip_time()).unwrap_or_default()
+    }
+
     pub fn iter_monitored_peers(&self) -> impl Iterator<Item = NodeId> {
         self.peers.iter().filter(|(_, peer)| peer.is_monitored).map(|(&node, _)| node)
     }

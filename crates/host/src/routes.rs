@@ -64,6 +64,8 @@ pub struct Routes {
     /// Shards whose replicas must be asked for their leader.
     pending_queries: BTreeSet<ShardId>,
     pending_resets: BTreeMap<ShardId, ResetScope>,
+    /// The term of each shard's latest announced failover.
+    failover_terms: BTreeMap<ShardId, u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,6 +122,12 @@ impl Routes {
             route.is_announced = true;
             self.reset_route(shard);
         }
+    }
+
+    /// Returns whether the failover of `term` is newer than any that this node has heard of.
+    pub fn record_failover(&mut self, shard: ShardId, term: u64) -> bool {
+        let latest_term = self.failover_terms.entry(shard).or_default();
+        mem::replace(latest_term, term.max(*latest_term)) < term
     }
 
     pub fn reset_route(&mut self, shard: ShardId) {

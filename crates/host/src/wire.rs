@@ -150,6 +150,12 @@ pub enum PeerMessage {
         nonce: u64,
         answer: Box<NodeAnswer>,
     },
+    /// `leader` has replaced one that may be lost. Each node passes this on once.
+    Failover {
+        shard: ShardId,
+        leader: NodeId,
+        term: u64,
+    },
 }
 
 /// A frame on its way from `origin` to the leader of `shard` on `destination`. See [`crate::relays`].

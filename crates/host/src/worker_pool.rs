@@ -1,21 +1,17 @@
 //! The host's side of its workers: which one owns each shard, and the queues to their threads.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use vatwork_types::{MonotonicTime, NodeId, Now, ShardId, cluster_map::ClusterMap};
 
+use crate::thread_assignments::ThreadAssignments;
 use crate::worker::{Backlog, Command, LongStep, Worker, WorkerInput, WorkerOutput, WorkerSummary};
-
-/// A dedicated shard counts as this many leaders, which keeps others off its worker.
-const DEDICATED_LEADER_WEIGHT: usize = 4;
 
 #[derive(Default)]
 struct WorkerThread {
     inputs: Vec<WorkerInput>,
     backlog: Arc<Backlog>,
     long_step: LongStep,
-    leader_weight: usize,
-    shard_count: usize,
     summary: WorkerSummary,
 }
 
@@ -33,29 +29,23 @@ impl WorkerThread {
 }
 
 pub struct WorkerPool {
-    node: NodeId,
-    map: Arc<ClusterMap>,
     /// Worker 0, which is called directly.
     inline_worker: Worker,
     /// Workers 1 and up.
     threads: Vec<WorkerThread>,
-    /// Indexes into `threads`. An assignment lasts as long as the process.
-    assignments: BTreeMap<ShardId, usize>,
+    assignments: ThreadAssignments,
 }
 
 impl WorkerPool {
-    pub fn new(
-        node: NodeId,
-        inline_worker: Worker,
-        worker_count: usize,
-        map: Arc<ClusterMap>,
-    ) -> Self {
+    pub fn new(node: NodeId, inline_worker: Worker, worker_count: usize, map: &ClusterMap) -> Self {
         let threads = (1..worker_count).map(WorkerThread::new).collect();
-        Self { node, map, inline_worker, threads, assignments: BTreeMap::new() }
+        let mut assignments = ThreadAssignments::new(node, worker_count.saturating_sub(1));
+        assignments.handle_map(map);
+        Self { inline_worker, threads, assignments }
     }
 
     pub fn set_map(&mut self, now: Now, map: &Arc<ClusterMap>) {
-        self.map = map.clone();
+        self.assignments.handle_map(map);
         self.broadcast_command(now, || Command::SetMap(map.clone()));
     }
 
@@ -97,29 +87,7 @@ impl WorkerPool {
 
     /// `None` if the inline worker owns `shard`.
     fn find_thread(&mut self, shard: ShardId) -> Option<&mut WorkerThread> {
-        if self.threads.is_empty() || shard == ShardId::CONTROL {
-            return None;
-        }
-        let index = self.assignments.get(&shard).copied().or_else(|| self.assign_shard(shard))?;
-        self.threads.get_mut(index)
-    }
-
-    /// Spreads the shards that this node should lead evenly, and then the others.
-    fn assign_shard(&mut self, shard: ShardId) -> Option<usize> {
-        let placement =
-            self.map.shards.get(&shard).filter(|placement| placement.preferred_leader == self.node);
-        let leader_weight =
-            placement.map_or(
-                0,
-                |placement| if placement.is_dedicated { DEDICATED_LEADER_WEIGHT } else { 1 },
-            );
-        let (index, thread) = self.threads.iter_mut().enumerate().min_by_key(|(_, thread)| {
-            (thread.leader_weight * leader_weight, thread.leader_weight + thread.shard_count)
-        })?;
-        thread.leader_weight += leader_weight;
-        thread.shard_count += 1;
-        self.assignments.insert(shard, index);
-        Some(index)
+        self.threads.get_mut(self.assignments.find_thread(shard)?)
     }
 
     pub fn set_summary(&mut self, worker_index: usize, summary: WorkerSummary) {

@@ -1,7 +1,7 @@
 //! What the groups of one replicator share: stores, time, liveness and output queues.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -30,6 +30,8 @@ pub(crate) struct Environment {
     pub state: Arc<dyn StateStore>,
     /// The boot ID of each peer that is up.
     pub live_peers: BTreeMap<NodeId, u64>,
+    /// The peers that have been silent for longer than usual. Only elections treat them as down.
+    pub suspected_peers: BTreeSet<NodeId>,
     /// Until its deadline, a peer would serve slowly if it were handed a leadership.
     pub ineligibility_deadlines: BTreeMap<NodeId, MonotonicTime>,
     /// The share of time that each node, this one included, has recently lost. Zeros are omitted.
@@ -64,6 +66,7 @@ impl Environment {
             log: LogWriter::new(log),
             state,
             live_peers: BTreeMap::new(),
+            suspected_peers: BTreeSet::new(),
             ineligibility_deadlines: BTreeMap::new(),
             starvation_percents: BTreeMap::new(),
             messages: VecDeque::new(),
@@ -81,6 +84,10 @@ impl Environment {
 
     pub fn is_live(&self, peer: NodeId) -> bool {
         self.live_peers.contains_key(&peer)
+    }
+
+    pub fn is_responsive(&self, peer: NodeId) -> bool {
+        self.is_live(peer) && !self.suspected_peers.contains(&peer)
     }
 
     pub fn is_eligible(&self, peer: NodeId) -> bool {

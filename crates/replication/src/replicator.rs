@@ -174,11 +174,27 @@ impl Replicator {
         }
     }
 
-    /// Sets the successor that the local replica chooses among equally suitable ones.
-    pub fn set_preferred_leader(&mut self, now: MonotonicTime, shard: ShardId, node: NodeId) {
-        if let Some((replica, _)) = self.get_replica_mut(now, shard) {
-            replica.preferred_leader = Some(node);
+    /// Sets the nodes that elections and handovers choose first and second among equally suitable ones.
+    pub fn set_preferred_leaders(&mut self, shard: ShardId, first: NodeId, second: Option<NodeId>) {
+        if let Some(replica) = self.slots.get_mut(&shard).and_then(Slot::get_replica_mut) {
+            (replica.preferred_leader, replica.preferred_successor) = (Some(first), second);
         }
+    }
+
+    /// While `peer` is suspected, the replicas that it leads look for another leader.
+    pub fn set_peer_suspicion(&mut self, peer: NodeId, is_suspected: bool) {
+        if !is_suspected {
+            self.environment.suspected_peers.remove(&peer);
+        } else if self.environment.suspected_peers.insert(peer) {
+            for replica in self.slots.values_mut().filter_map(Slot::get_replica_mut) {
+                replica.discard_leader_contact(peer);
+            }
+        }
+    }
+
+    /// Whether `peer` is up and not suspected.
+    pub fn is_peer_responsive(&self, peer: NodeId) -> bool {
+        self.environment.is_responsive(peer)
     }
 
     /// Reports that `peer` would serve slowly as a leader until `deadline`. Handovers then avoid

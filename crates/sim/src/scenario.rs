@@ -180,7 +180,8 @@ impl Scenario {
         }
         config.replication = self.replication.clone();
         // A data loss leaves one voter of a group. Four nodes would include all those of some shard.
-        config.control = ControlConfig { has_extra_voters: !self.has_data_loss, ..self.control.clone() };
+        config.control =
+            ControlConfig { has_extra_voters: !self.has_data_loss, ..self.control.clone() };
         if !config.bootstrap.nodes.contains_key(&config.node) {
             let older_nodes = (1..config.node.0).map(NodeId);
             config.seeds = older_nodes.map(|peer| (peer, format!("peer-{peer}"))).collect();

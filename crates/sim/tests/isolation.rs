@@ -1,6 +1,8 @@
 //! A few seeds of each offence. `docs/simulation.md` says how to run more, and what is required.
 
-use vatwork_sim::isolation::{Offence, run_offence};
+use std::time::Duration;
+
+use vatwork_sim::isolation::{BystanderReport, Offence, run_offence, run_upgrade_after_failover};
 
 const SEED_COUNT: u64 = 3;
 
@@ -39,6 +41,17 @@ define_tests! {
     hub_termination_holds_no_bystander: HubTermination,
     dead_letters_hold_no_bystander: DeadLetters,
     looping_start_holds_no_bystander: LoopingStart,
+}
+
+#[test]
+fn hub_upgrade_after_the_silent_loss_of_a_leader_stalls_no_call_for_300_ms() {
+    for seed in 0..8 {
+        let report = run_upgrade_after_failover(seed);
+        let is_served = |bystander: &BystanderReport| {
+            bystander.refusal_count == 0 && bystander.max_latency <= Duration::from_millis(300)
+        };
+        assert!(report.duration.is_ok() && report.bystanders.iter().all(is_served), "{report:#}");
+    }
 }
 
 /// For a known issue, which only some seeds show. Once it is fixed, move the offence to the list above.

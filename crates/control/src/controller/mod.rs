@@ -347,13 +347,8 @@ impl Controller {
             self.health.update_down_nodes(now, replacement_timeout, &mut self.map.down_nodes);
         self.links.remove_expired_links(now);
         for _ in 0..MAX_CHANGES_PER_STEP {
-            let planner = Planner::new(
-                &self.map,
-                &self.rates,
-                failed_nodes,
-                &self.links,
-                &self.config,
-            );
+            let planner =
+                Planner::new(&self.map, &self.rates, failed_nodes, &self.links, &self.config);
             let Some((shard, placement)) = planner.find_next_change() else { return false };
             tracing::info!(%shard, ?placement, "placement changed");
             self.map.shards.insert(shard, placement);

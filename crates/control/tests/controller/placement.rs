@@ -36,7 +36,11 @@ fn assert_domain_count(map: &ClusterMap, expected: usize) {
         match shard == ShardId::CONTROL && placement.replicas.len() == 5 {
             true => assert!(domains.len() >= expected, "{placement:?}"),
             false => {
-                assert_eq!((placement.replicas.len(), domains.len()), (3, expected), "{placement:?}")
+                assert_eq!(
+                    (placement.replicas.len(), domains.len()),
+                    (3, expected),
+                    "{placement:?}"
+                )
             }
         }
         assert!(placement.replicas.contains(&placement.preferred_leader));

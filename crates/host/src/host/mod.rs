@@ -3,6 +3,7 @@
 mod addresses;
 mod cluster_version;
 mod eligibility;
+mod failover;
 mod fork;
 mod founding;
 mod lease;
@@ -46,6 +47,7 @@ use crate::{
     relays::Relays,
     routes::Routes,
     starvation::StarvationMeter,
+    suspicions::Suspicions,
     wire::{HEADER_BYTES, PeerMessage, decode_header, decode_messages},
     worker::{Command, Event, Worker, WorkerInput, WorkerOutput},
     worker_pool::WorkerPool,
@@ -73,6 +75,7 @@ pub struct Host {
     config: HostConfig,
     workers: WorkerPool,
     peers: Peers,
+    suspicions: Suspicions,
     reassembler: Reassembler,
     relays: Relays,
     routes: Routes,
@@ -136,13 +139,9 @@ impl Host {
         let control_client = ControlClient::new(config.node, config.boot_id, stores.log.clone());
         let worker = Worker::new(&config, stores, engine);
         let mut host = Self {
-            workers: WorkerPool::new(
-                config.node,
-                worker,
-                config.worker_count,
-                map_cache.get_map().clone(),
-            ),
+            workers: WorkerPool::new(config.node, worker, config.worker_count, map_cache.get_map()),
             peers: Peers::default(),
+            suspicions: Suspicions::default(),
             reassembler: Reassembler::default(),
             relays: Relays::new(config.relay_policy),
             routes: Routes::default(),
@@ -223,6 +222,7 @@ impl Host {
         self.starvation.count_input();
         self.starvation.count_peer_bytes(packet.len());
         self.relays.handle_packet(from);
+        self.end_silence(now, from);
         self.peers.handle_header(now.monotonic, from, &header);
         self.handle_peer_events(now);
         self.record_peer_map_version(now, from, header.map_version);
@@ -260,6 +260,7 @@ impl Host {
         if now.monotonic >= self.next_tick_time {
             self.handle_tick(now);
         }
+        self.advance_suspicions(now);
         self.handle_relay_timeouts(now);
         let outputs = self.workers.run_inline_turn(&read_clock);
         let now = read_clock();
@@ -302,6 +303,7 @@ impl Host {
             self.control_client.get_next_deadline(),
             self.starvation.get_next_deadline(),
             self.peers.get_next_deadline(),
+            self.suspicions.get_next_deadline(),
             self.relays.get_next_deadline(),
         ];
         deadlines.into_iter().flatten().fold(self.next_tick_time, Ord::min)
@@ -314,6 +316,7 @@ impl Host {
         let workers = 1..self.config.worker_count;
         let worker_times = workers.map(self.config.machine_probes.read_worker_times).collect();
         self.starvation.handle_tick(now.monotonic, self.peers.get_round_trip_time(), worker_times);
+        self.suspicions.handle_tick();
         self.routes.handle_tick(&mut self.peers);
         self.peers.handle_tick(now.monotonic, &self.config);
         self.handle_peer_events(now);
@@ -342,6 +345,7 @@ impl Host {
     fn handle_peer_message(&mut self, now: Now, from: NodeId, message: PeerMessage) {
         match message {
             PeerMessage::Replication(message) => {
+                self.suspicions.count_replication_message(from);
                 let shard = message.get_shard();
                 if !self.workers.is_overloaded(shard) {
                     self.workers.send_command(now, shard, Command::Replicate { from, message });
@@ -361,6 +365,9 @@ impl Host {
             PeerMessage::LeaderQuery { shard } => self.answer_leader_query(from, shard),
             PeerMessage::Leader { shard, leader, term } => {
                 self.handle_leader_answer(from, shard, leader, term)
+            }
+            PeerMessage::Failover { shard, leader, term } => {
+                self.handle_failover(shard, leader, term)
             }
             PeerMessage::NotLeader { shard } => self.routes.handle_not_leader(shard, from),
             PeerMessage::PacketsLost => {
@@ -415,7 +422,10 @@ impl Host {
                     }
                     self.workers.broadcast_command(now, || Command::SetLiveness { peer, boot_id });
                 }
-                PeerEvent::Restarted => self.routes.invalidate_peer_routes(peer),
+                PeerEvent::Restarted => {
+                    self.suspicions.handle_restart(peer);
+                    self.routes.invalidate_peer_routes(peer);
+                }
                 PeerEvent::PacketsLost => self.routes.reset_peer_routes(peer),
                 PeerEvent::StarvationChanged { percent } => self
                     .workers

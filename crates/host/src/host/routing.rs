@@ -345,6 +345,7 @@ impl Host {
         self.replica_leaders.insert(shard, (leader, term));
         self.routes.resolve_route(shard, Target::Local, term);
         self.peers.broadcast_message(&PeerMessage::Leader { shard, leader, term });
+        self.announce_failover(shard, term);
     }
 
     pub(super) fn handle_leadership_lost(&mut self, shard: ShardId) {

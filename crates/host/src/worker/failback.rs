@@ -1,4 +1,4 @@
-//! Paces the return of leadership to each shard's preferred leader.
+//! Paces the return of leadership to each shard's preferred leader, or to its successor.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -8,6 +8,8 @@ use crate::count_ticks;
 
 /// Longer than a shutdown's handover takes, so that a leadership is not handed back.
 const INITIAL_DELAY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(4));
+/// Long enough to hear that the successor is ineligible, or that the preferred leader is back.
+const SUCCESSOR_DELAY_TICK_COUNT: u32 = 2;
 const MAX_DELAY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(120));
 const POSTPONEMENT_TICK_COUNT: u32 = count_ticks(Duration::from_secs(1));
 /// Starvation tends to recur, and a follower's lighter load can hide it.
@@ -27,7 +29,8 @@ struct Backoff {
 /// keep a leadership does not repeatedly interrupt the shard.
 #[derive(Default)]
 pub struct Failback {
-    shards: BTreeMap<ShardId, Backoff>,
+    /// By the shard, and whether the target is its preferred leader.
+    shards: BTreeMap<(ShardId, bool), Backoff>,
 }
 
 impl Failback {
@@ -39,22 +42,24 @@ impl Failback {
         }
     }
 
-    /// Counts a tick in which this node leads `shard` although `target` is preferred and up. Once
+    /// Counts a tick in which this node leads `shard` although `target` should, and is up. Once
     /// the delay has passed, calls `start_transfer`, which returns whether a transfer began.
     pub fn handle_tick(
         &mut self,
-        shard: ShardId,
+        (shard, is_preferred): (ShardId, bool),
         target: Process,
         is_target_starved: bool,
         start_transfer: impl FnOnce() -> bool,
     ) {
+        let delay_tick_count =
+            if is_preferred { INITIAL_DELAY_TICK_COUNT } else { SUCCESSOR_DELAY_TICK_COUNT };
         let create_backoff = || Backoff {
             target,
-            delay_tick_count: INITIAL_DELAY_TICK_COUNT,
-            remaining_tick_count: INITIAL_DELAY_TICK_COUNT,
+            delay_tick_count,
+            remaining_tick_count: delay_tick_count,
             has_logged_starvation: false,
         };
-        let backoff = self.shards.entry(shard).or_insert_with(create_backoff);
+        let backoff = self.shards.entry((shard, is_preferred)).or_insert_with(create_backoff);
         if backoff.target != target {
             *backoff = create_backoff();
         }

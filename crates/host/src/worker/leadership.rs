@@ -95,17 +95,24 @@ impl Worker {
     }
 
     /// Transfers each leadership to any voter during a shutdown, and otherwise to its preferred node.
+    /// While that is silent, its successor stands in, although a newer log may have won the election.
     pub(super) fn transfer_leaderships(&mut self, now: Now) {
         for (&shard, leader) in &self.leaders {
             let replicator = &mut self.replicator;
             if self.is_shutting_down {
                 replicator.transfer_leadership(now.monotonic, shard, None);
             } else if let Some(placement) = self.map.shards.get(&shard)
-                && let Some((&node, &boot_id)) =
-                    self.live_peers.get_key_value(&placement.preferred_leader)
+                && let Some(node) =
+                    [Some(placement.preferred_leader), self.successors.get(&shard).copied()]
+                        .into_iter()
+                        .flatten()
+                        .find(|&node| {
+                            node == self.config.node || replicator.is_peer_responsive(node)
+                        })
+                && let Some(&boot_id) = self.live_peers.get(&node)
             {
                 self.failback.handle_tick(
-                    shard,
+                    (shard, node == placement.preferred_leader),
                     (node, boot_id),
                     replicator.is_peer_starved(node),
                     || {

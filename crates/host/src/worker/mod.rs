@@ -50,7 +50,10 @@ use vatwork_types::{
     request::{Request, RequestBody},
 };
 
-use crate::{HostConfig, Stores, control_client::ControlAnswer, wire::LeaderInput};
+use crate::{
+    HostConfig, Stores, control_client::ControlAnswer, succession::choose_successors,
+    wire::LeaderInput,
+};
 
 pub struct Worker {
     index: usize,
@@ -62,6 +65,8 @@ pub struct Worker {
     /// The modules of the replicas that are not compiled yet.
     uncompiled_modules: Vec<ModuleHash>,
     map: Arc<ClusterMap>,
+    /// Follows from `map`.
+    successors: BTreeMap<ShardId, NodeId>,
     disk_spaces: Arc<[(NodeId, DiskSpace)]>,
     /// The boot ID of each peer that is up.
     live_peers: BTreeMap<NodeId, u64>,
@@ -105,6 +110,7 @@ impl Worker {
             written_modules,
             uncompiled_modules: Vec::new(),
             map: Arc::default(),
+            successors: BTreeMap::new(),
             live_peers: BTreeMap::new(),
             leaders: BTreeMap::new(),
             former_leader_cuts: Vec::new(),
@@ -233,6 +239,9 @@ impl Worker {
                 self.bootstrap_group(now, shard, is_disk_current)
             }
             Command::SetLiveness { peer, boot_id } => self.set_liveness(now, peer, boot_id),
+            Command::SetSuspicion { peer, is_suspected } => {
+                self.replicator.set_peer_suspicion(peer, is_suspected)
+            }
             Command::DeliverAnswer { shard, answer } => self.deliver_answer(now, shard, answer),
             Command::ResetRoute(shard) => iter_kernels(&mut self.leaders)
                 .for_each(|kernel| kernel.handle_route_reset(now, shard)),
@@ -317,6 +326,7 @@ impl Worker {
 
     fn set_map(&mut self, now: Now, map: Arc<ClusterMap>) {
         let previous_map = mem::replace(&mut self.map, map);
+        self.successors = choose_successors(&self.map);
         // Shard IDs only rise, so a missing shard up to this one is not new. It has been abandoned,
         // and is empty unless a forced recovery of the control group has lost its placement.
         let last_shard =
@@ -366,7 +376,8 @@ impl Worker {
                 placement.target_version,
                 &placement.replicas,
             );
-            self.replicator.set_preferred_leader(now.monotonic, shard, placement.preferred_leader);
+            let successor = self.successors.get(&shard).copied();
+            self.replicator.set_preferred_leaders(shard, placement.preferred_leader, successor);
         }
         let plan = self.control_plan.as_ref().filter(|_| shard == ShardId::CONTROL);
         let number = match self.map.is_frozen(shard) {

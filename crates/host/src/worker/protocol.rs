@@ -57,6 +57,11 @@ pub enum Command {
         /// The node cannot have lost a replica of `shard`.
         is_disk_current: bool,
     },
+    /// Whether `peer` has been silent for longer than usual.
+    SetSuspicion {
+        peer: NodeId,
+        is_suspected: bool,
+    },
     /// `boot_id` is `None` unless the peer is up.
     SetLiveness {
         peer: NodeId,

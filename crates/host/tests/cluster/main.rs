@@ -8,6 +8,7 @@ mod cuts;
 mod disk_spaces;
 mod efficiency;
 mod failback;
+mod failover;
 mod failures;
 mod fan_in;
 mod forced_recovery;

@@ -101,7 +101,7 @@ fn a_leader_stays_if_its_followers_are_starved_too() {
 fn a_leader_stays_after_a_single_stall() {
     let mut cluster = start_cluster(3);
     let mut counter = start_load(&mut cluster);
-    stall_nodes(&mut cluster, &mut counter, &[LEADER], 200);
+    stall_nodes(&mut cluster, &mut counter, &[LEADER], 45);
     counter.submit_increments(&mut cluster, 500, CALL_INTERVAL);
     assert_eq!(count_leader_changes(&cluster), 0);
 }

@@ -27,7 +27,7 @@ const FIRST_ELECTION_DELAY_FACTOR: u32 = 6;
 /// Shortens the timeout in term 0, where a pre-vote fails only because a voter does not exist yet.
 const FIRST_ELECTION_RETRY_DIVISOR: u32 = 4;
 /// Separates the first campaigns of two voters by this fraction of `election_jitter`.
-const CAMPAIGN_STAGGER_DIVISOR: u32 = 6;
+const CAMPAIGN_STAGGER_DIVISOR: u32 = 30;
 /// The interval of a surplus follower's `FindLeader`, in multiples of `retransmit_interval`.
 const REMOVAL_CHECK_INTERVAL_FACTOR: u32 = 10;
 
@@ -43,6 +43,8 @@ pub(super) struct Election {
     /// The leader and term in the latest `LeaderChanged`.
     reported_leader: Option<(Address, u64)>,
     leaderless_term_count: u64,
+    /// Whether this replica has ignored a candidate in its own favour since it last had a leader.
+    has_preempted_candidate: bool,
     /// The other initial voters that are known to be durable or lost. Used in term 0 only.
     settled_voters: BTreeSet<Address>,
     /// When the first election stops waiting for the other voters.
@@ -53,6 +55,7 @@ impl Election {
     /// Treats the current term as one that had a leader.
     pub fn reset_backoff(&mut self) {
         (self.deadline, self.leaderless_term_count) = (None, 0);
+        self.has_preempted_candidate = false;
     }
 
     fn restart_timeout(&mut self, environment: &mut Environment) {
@@ -197,10 +200,12 @@ impl Replica {
             && self.recovery.permits_vote(self.get_last_position())
     }
 
-    /// Clears a leader whose process is not reported alive and has sent nothing recently.
+    /// Clears a leader whose process is suspected or not reported alive, and has sent nothing recently.
     fn expire_leader(&mut self, environment: &mut Environment) {
         let Some(leader) = self.get_leader().filter(|_| !self.is_leader()) else { return };
-        if environment.live_peers.get(&leader.node) == Some(&self.election.leader_boot_id) {
+        if environment.live_peers.get(&leader.node) == Some(&self.election.leader_boot_id)
+            && environment.is_responsive(leader.node)
+        {
             return;
         }
         let expiry = self.election.leader_contact_deadline;
@@ -231,36 +236,75 @@ impl Replica {
         }
     }
 
-    /// Live voters campaign one after another, so that they rarely split the vote. The preferred
-    /// leader is first. The order of the others varies by shard, which spreads a lost node's load.
-    fn get_campaign_delay(&self, environment: &Environment) -> Duration {
-        let get_order = |node: NodeId| (self.preferred_leader != Some(node), node.0 ^ self.shard.0);
-        let rank = self.membership.iter_voters().filter(|voter| {
-            environment.is_live(voter.node) && get_order(voter.node) < get_order(self.address.node)
-        });
-        environment.config.election_jitter / CAMPAIGN_STAGGER_DIVISOR * rank.count() as u32
+    /// Among voters with equal logs, the least rank should lead. The order after the preferred nodes
+    /// varies by shard, which spreads a lost node's load.
+    pub(super) fn get_rank(&self, node: NodeId) -> (bool, bool, u32) {
+        let is_other = |preferred| preferred != Some(node);
+        (is_other(self.preferred_leader), is_other(self.preferred_successor), node.0 ^ self.shard.0)
     }
 
-    /// A candidate with an older log has lost the leader too, and would vote for this replica. So
-    /// this replica campaigns at once, unless an election has already begun.
-    pub(super) fn observe_candidate_log(&mut self, now: MonotonicTime, last_position: Position) {
-        if self.election.leaderless_term_count == 0
-            && self.get_leader().is_none()
-            && last_position < self.get_last_position()
+    /// Voters campaign in the order of their ranks, which usually saves the later ones' messages.
+    fn get_campaign_delay(&self, environment: &Environment) -> Duration {
+        let own_rank = self.get_rank(self.address.node);
+        let earlier_voters = self.membership.iter_voters().filter(|voter| {
+            environment.is_responsive(voter.node) && self.get_rank(voter.node) < own_rank
+        });
+        let stagger = environment.config.election_jitter / CAMPAIGN_STAGGER_DIVISOR;
+        stagger * earlier_voters.count() as u32
+    }
+
+    /// Returns whether to answer a pre-vote. Of two voters that have lost their leader, only the better
+    /// one campaigns, whichever noticed first: that with the newer log, or else with the lower rank.
+    ///
+    /// The better one may be unable to win, so it ignores only one request. After a term without a
+    /// leader, random timeouts take over.
+    pub(super) fn compare_candidate(
+        &mut self,
+        environment: &mut Environment,
+        candidate: Address,
+        last_position: Position,
+    ) -> bool {
+        if self.election.leaderless_term_count > 0
+            || self.get_leader().is_some()
+            || self.raft.term == 0
         {
-            self.election.deadline = Some(now);
+            return true;
         }
+        let rank_order = self.get_rank(candidate.node).cmp(&self.get_rank(self.address.node));
+        let log_order = self.get_last_position().cmp(&last_position);
+        if log_order.then(rank_order).is_lt() {
+            if !self.recovery.permits_vote(last_position) {
+                return false;
+            }
+            self.step_down(environment);
+            self.election.restart_timeout(environment);
+            return true;
+        }
+        if log_order.is_gt() {
+            self.election.deadline = Some(environment.now);
+        } else if self.is_ready_to_campaign()
+            && !std::mem::replace(&mut self.election.has_preempted_candidate, true)
+        {
+            self.election.deadline = Some(environment.now);
+            return false;
+        }
+        true
+    }
+
+    fn is_ready_to_campaign(&self) -> bool {
+        self.can_campaign() && self.raft.raft_log.applied == self.get_applicable_index()
     }
 
     /// A message that preceded a report about `peer` is no evidence against that report.
-    pub(super) fn discard_leader_contact(&mut self, peer: NodeId) {
+    pub fn discard_leader_contact(&mut self, peer: NodeId) {
         if self.get_leader().is_some_and(|leader| leader.node == peer) {
             self.election.leader_contact_deadline = MonotonicTime::default();
+            self.schedule_immediate_step();
         }
     }
 
     fn seek_leader(&mut self, environment: &mut Environment) {
-        if self.can_campaign() && self.raft.raft_log.applied == self.get_applicable_index() {
+        if self.is_ready_to_campaign() {
             self.step_raft(raft::eraftpb::Message {
                 msg_type: MessageType::MsgHup,
                 ..Default::default()

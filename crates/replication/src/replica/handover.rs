@@ -43,6 +43,7 @@ impl Replica {
                     self.is_eligible(environment, voter),
                     !environment.is_starved(voter.node),
                     self.preferred_leader == Some(voter.node),
+                    self.preferred_successor == Some(voter.node),
                     Reverse(environment.get_starvation_percent(voter.node)),
                     self.get_progress(voter).matched,
                 )
@@ -89,13 +90,7 @@ impl Replica {
                 self.get_target().nodes.contains(&voter.node)
                     && self.is_eligible(environment, voter)
             })
-            .min_by_key(|voter| {
-                (
-                    get_percent(voter),
-                    self.preferred_leader != Some(voter.node),
-                    voter.node.0 ^ self.shard.0,
-                )
-            });
+            .min_by_key(|voter| (get_percent(voter), self.get_rank(voter.node)));
         if let Some(voter) = successor.filter(|voter| get_percent(voter) <= max_successor_percent) {
             self.start_automatic_handover(environment, Some(voter.node));
         }

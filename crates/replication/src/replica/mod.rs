@@ -31,7 +31,7 @@ use crate::{
     environment::Environment,
     membership::{Address, Membership, Position, Target},
     message::{Body, SnapshotChunk, TransferId},
-    raft_message::{RaftBody, RaftMessage},
+    raft_message::{RaftBody, RaftMessage, VoteKind},
 };
 
 pub(crate) struct Replica {
@@ -43,6 +43,7 @@ pub(crate) struct Replica {
     /// The newest target that the host has supplied, which can be older than that of `membership`.
     local_target: Target,
     pub preferred_leader: Option<NodeId>,
+    pub preferred_successor: Option<NodeId>,
     /// False if the state store lacks the entries before the log's base. Until it has installed a
     /// snapshot, such a replica accepts no entries and applies only memberships. Its log may be the
     /// only electable one, so it can lead, but only to replicate that log and hand over.
@@ -175,8 +176,9 @@ impl Replica {
                 true
             }
             RaftBody::VoteRequest { kind, last_position, .. } => {
-                self.observe_candidate_log(environment.now, last_position);
                 self.admit_vote_request(environment, sender, message.term, kind)
+                    && (kind != VoteKind::PreVote
+                        || self.compare_candidate(environment, sender, last_position))
                     && self.recovery.permits_vote(last_position)
             }
             RaftBody::VoteResponse { .. } => self.admit_vote_response(environment.now, sender),

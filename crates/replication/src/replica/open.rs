@@ -111,6 +111,7 @@ impl Replica {
             membership: record.membership,
             local_target: Default::default(),
             preferred_leader: None,
+            preferred_successor: None,
             has_state: record.base.index == 0,
             incoming_snapshot: None,
             recovery: Default::default(),

@@ -26,6 +26,8 @@ pub struct Client {
     last_request_id: u64,
     pending_requests: BTreeMap<u64, (MonotonicTime, Request)>,
     resend_times: BTreeMap<u64, MonotonicTime>,
+    /// When the latest route reset of each node and shard reaches the client: at the end of its turn.
+    reset_times: BTreeMap<(NodeId, ShardId), MonotonicTime>,
     acceptances: BTreeMap<u64, Option<LocalName>>,
     /// Final responses, with their latencies.
     responses: BTreeMap<u64, (Response, Duration)>,
@@ -73,8 +75,13 @@ impl Client {
         }
     }
 
+    pub(super) fn handle_route_reset(&mut self, time: MonotonicTime, node: NodeId, shard: ShardId) {
+        self.reset_times.insert((node, shard), time);
+        self.schedule_resends(time, node, shard, 0);
+    }
+
     /// Covers the requests for `shard` through `node`, from `first_request_id` on.
-    pub(super) fn schedule_resends(
+    fn schedule_resends(
         &mut self,
         resend_time: MonotonicTime,
         node: NodeId,
@@ -95,9 +102,14 @@ impl Cluster {
         self.client.last_request_id += 1;
         let request_id = self.client.last_request_id;
         let reply_to = ReplyAddress { node, connection_id: 1, request_id };
+        let reset_time = self.client.reset_times.get(&(node, body.get_shard())).copied();
         let request = Request { reply_to, principal, body };
         self.client.pending_requests.insert(request_id, (self.time, request));
-        self.send_request(request_id);
+        // It must not overtake the requests that a reset in transit is about to resend.
+        match reset_time.filter(|&time| time > self.time) {
+            Some(time) => _ = self.client.resend_times.insert(request_id, time),
+            None => self.send_request(request_id),
+        }
         request_id
     }
 
@@ -106,6 +118,16 @@ impl Cluster {
         for (&request_id, (_, request)) in &mut self.client.pending_requests {
             request.reply_to.node = node;
             self.client.resend_times.insert(request_id, self.time);
+        }
+    }
+
+    /// Resends the unanswered requests of `lost_node` through `node`.
+    pub fn move_connections(&mut self, lost_node: NodeId, node: NodeId) {
+        for (&request_id, (_, request)) in &mut self.client.pending_requests {
+            if request.reply_to.node == lost_node {
+                request.reply_to.node = node;
+                self.client.resend_times.insert(request_id, self.time);
+            }
         }
     }
 

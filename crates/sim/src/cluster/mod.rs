@@ -294,7 +294,7 @@ impl Cluster {
             self.client.handle_response(time, reply_to.request_id, response);
         }
         for (shard, _) in outputs.route_resets {
-            self.client.schedule_resends(time, node, shard, 0);
+            self.client.handle_route_reset(time, node, shard);
         }
     }
 }

@@ -18,3 +18,10 @@ pub fn run_offence(offence: Offence, seed: u64, scale: u64) -> IsolationReport {
     let result = offence.commit(&mut scenario);
     scenario.into_report(result)
 }
+
+/// Loses the leader of a hub or of its waiters silently, and then upgrades the hub.
+pub fn run_upgrade_after_failover(seed: u64) -> IsolationReport {
+    let mut scenario = scenario::Scenario::start(seed, 1);
+    let result = offences::upgrade_hub_after_failover(&mut scenario);
+    scenario.into_report(result)
+}

@@ -255,6 +255,22 @@ fn upgrade_hub(scenario: &mut Scenario, step: Step) -> StageResult {
     scenario.wait_for_progress("rejections and retries", 2 * waiter_count)
 }
 
+pub(super) fn upgrade_hub_after_failover(scenario: &mut Scenario) -> StageResult {
+    let batch_count = scenario.choose_count("batch_count", 4..=6);
+    let lost_shard = scenario.choose_value("lost_shard", &[OFFENDER_SHARD, TARGET_SHARD]);
+    let delay_ms = scenario.choose_value("upgrade_delay_ms", &[0, 150, 500]);
+    let (hub, callers) =
+        (scenario.spawn_component(OFFENDER_SHARD), scenario.spawn_in_all_shards(8));
+    scenario.begin_offence();
+    let waiter_count =
+        add_waiters(scenario, (hub.root, HoldCall), (&callers, batch_count), u64::MAX)?;
+    scenario.run_for(Duration::from_millis(100));
+    scenario.lose_leader(lost_shard);
+    scenario.run_for(Duration::from_millis(delay_ms));
+    assert!(upgrade_component(scenario, hub.admin, Vec::new())?);
+    scenario.wait_for_progress("rejections and retries", 2 * waiter_count)
+}
+
 fn upgrade_hub_under_flood(scenario: &mut Scenario) -> StageResult {
     let batch_count = scenario.choose_count("batch_count", 4..=8);
     let fuel = scenario.choose_value("delivery_us", &[50, 300]) * FUEL_PER_US;

@@ -204,6 +204,17 @@ impl Scenario {
         self.start = Some((self.cluster.time, self.sum_terms()));
     }
 
+    /// Cuts the power of the leader of `shard`. Its clients use their connections to another node.
+    pub fn lose_leader(&mut self, shard: u32) {
+        let lost_node = self.cluster.get_leader(ShardId(shard)).expect("the cluster is healthy");
+        self.cluster.crash_node(lost_node);
+        let standby_node = NodeId(lost_node.0 % SHARD_COUNT + 1);
+        for session in self.sessions.iter_mut().filter(|session| session.node == lost_node) {
+            session.node = standby_node;
+        }
+        self.cluster.move_connections(lost_node, standby_node);
+    }
+
     pub fn submit_call(&mut self, target: Slot, method: &str, arguments: Value) -> u64 {
         self.sessions[0].submit_call(&mut self.cluster, target, method, arguments)
     }

@@ -14,8 +14,8 @@ use crate::cluster::{Cluster, OPERATOR};
 
 pub struct Session {
     id: SessionId,
-    /// The leader of the session's shard.
-    node: NodeId,
+    /// The first leader of the session's shard, unless that has been lost.
+    pub node: NodeId,
     last_sequence: u64,
     /// The last call to each order group.
     group_sequences: BTreeMap<NonZeroU32, u64>,
