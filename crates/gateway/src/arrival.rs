@@ -93,7 +93,7 @@ impl ReadHistory {
 }
 
 pub(crate) struct ArrivalReader<R> {
-    reader: Arc<Mutex<R>>,
+    reader: R,
     gateway: Gateway,
     /// That of the bytes which were read last. Nothing is read while a whole request is buffered.
     arrival_time: Arc<Mutex<Instant>>,
@@ -101,7 +101,7 @@ pub(crate) struct ArrivalReader<R> {
 }
 
 impl<R> ArrivalReader<R> {
-    pub fn new(reader: Arc<Mutex<R>>, gateway: Gateway, arrival_time: Arc<Mutex<Instant>>) -> Self {
+    pub fn new(reader: R, gateway: Gateway, arrival_time: Arc<Mutex<Instant>>) -> Self {
         Self { reader, gateway, arrival_time, history: ReadHistory::default() }
     }
 }
@@ -113,7 +113,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for ArrivalReader<R> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let capacity = buffer.remaining();
-        let result = Pin::new(&mut *self.reader.lock()).poll_read(context, buffer);
+        let result = Pin::new(&mut self.reader).poll_read(context, buffer);
         let now = Instant::now();
         if result.is_ready() {
             let earliest_time = self.gateway.0.stalls.estimate_arrival_time(now);

@@ -13,6 +13,7 @@ use std::{
     task::{Context, Poll},
 };
 
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     time::{Sleep, sleep},
@@ -37,14 +38,15 @@ impl RequestPhase {
 }
 
 pub(crate) struct HeadTimer<S> {
-    stream: S,
+    /// Shared with the request that watches for its end.
+    stream: Arc<Mutex<S>>,
     phase: RequestPhase,
     /// With the phase in which it started.
     timer: Option<(u64, Pin<Box<Sleep>>)>,
 }
 
 impl<S> HeadTimer<S> {
-    pub fn new(stream: S, phase: RequestPhase) -> Self {
+    pub fn new(stream: Arc<Mutex<S>>, phase: RequestPhase) -> Self {
         Self { stream, phase, timer: None }
     }
 }
@@ -61,7 +63,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for HeadTimer<S> {
             let message = format!("the head did not arrive within timeout={HEAD_TIMEOUT:?}");
             return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, message)));
         }
-        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        let result = Pin::new(&mut *self.stream.lock()).poll_read(context, buffer);
         if result.is_ready() && phase.is_multiple_of(2) {
             self.timer.get_or_insert_with(|| (phase, Box::pin(sleep(HEAD_TIMEOUT))));
         }
@@ -71,30 +73,30 @@ impl<S: AsyncRead + Unpin> AsyncRead for HeadTimer<S> {
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for HeadTimer<S> {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+        Pin::new(&mut *self.stream.lock()).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        Pin::new(&mut *self.stream.lock()).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
+        self.stream.lock().is_write_vectored()
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream.lock()).poll_flush(context)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream.lock()).poll_shutdown(context)
     }
 }

@@ -13,6 +13,7 @@ mod call_timer;
 mod exchange;
 mod gateway;
 mod grpc;
+mod half_close;
 mod head_timer;
 mod http;
 mod isolation;

@@ -28,8 +28,6 @@ const CHUNK_OVERHEAD_BYTES: usize = 512;
 pub(crate) const UNCHARGED_BYTES: usize = 4096;
 
 pub(crate) const HEAD_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long an HTTP/1.1 request is still answered after its client has closed its sending side.
-pub(crate) const HALF_CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// For a body or a frame, in either direction.
 pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -16,8 +16,8 @@ use hyper_util::{
 };
 use parking_lot::Mutex;
 use tokio::{
-    io::Interest,
-    net::{TcpListener, TcpStream, tcp::OwnedReadHalf},
+    io::AsyncBufRead,
+    net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{Notify, Semaphore},
     time::{Instant, sleep},
@@ -33,9 +33,10 @@ use crate::{
     budget::{Budget, Holder, Lease, Owner, Share},
     exchange::OVERLOADED,
     grpc,
+    half_close::wait_for_disconnection,
     head_timer::{HeadTimer, RequestPhase},
     http,
-    limits::{HALF_CLOSE_TIMEOUT, HEAD_TIMEOUT, TRANSFER_TIMEOUT},
+    limits::{HEAD_TIMEOUT, TRANSFER_TIMEOUT},
 };
 
 /// Routes under this path need no token. They must serve only static files.
@@ -150,9 +151,8 @@ impl Server {
         let stream = TcpStream::from_std(stream.into_std()?)?;
         stream.set_nodelay(true)?;
         let (reader, writer) = stream.into_split();
-        let socket = Arc::new(Mutex::new(reader));
         let arrival_time = connection.arrival_time.clone();
-        let reader = ArrivalReader::new(socket.clone(), self.gateway.clone(), arrival_time);
+        let reader = ArrivalReader::new(reader, self.gateway.clone(), arrival_time);
         let mut is_closing = self.gateway.0.shutdown.is_closing.subscribe();
         let stream = tokio::select! {
             biased;
@@ -165,7 +165,8 @@ impl Server {
             Some(_) => vatwork_api::MAX_HTTP2_FRAME_BYTES,
             None => DEFAULT_HTTP2_FRAME_BYTES,
         };
-        let stream = HeadTimer::new(stream, connection.phase.clone());
+        let tls_stream = Arc::new(Mutex::new(stream));
+        let stream = HeadTimer::new(tls_stream.clone(), connection.phase.clone());
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder.http1().max_buf_size(HTTP1_BUFFER_BYTES).half_close(true);
         builder
@@ -176,7 +177,7 @@ impl Server {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
             .max_concurrent_streams(MAX_STREAM_COUNT);
-        let service = service_fn(|request| self.handle_request(request, connection, &socket));
+        let service = service_fn(|request| self.handle_request(request, connection, &tls_stream));
         let mut requests = pin!(builder.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
             biased;
@@ -187,12 +188,12 @@ impl Server {
         requests.await
     }
 
-    fn handle_request(
+    fn handle_request<S: AsyncBufRead + Unpin>(
         self: &Arc<Self>,
         mut request: Request<Incoming>,
         connection: &Connection,
-        socket: &Arc<Mutex<OwnedReadHalf>>,
-    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+        tls_stream: &Arc<Mutex<S>>,
+    ) -> impl Future<Output = Result<Response, Infallible>> + use<S> {
         let caller = self.gateway.authenticate(request.headers());
         let owner =
             caller.as_ref().map_or(Owner::Anonymous, |caller| Owner::Token(caller.principal.token));
@@ -210,7 +211,13 @@ impl Server {
             request.extensions_mut().insert(ArrivalTime(*connection.arrival_time.lock()));
         }
         let server = self.clone();
-        let disconnection = phase.is_some().then(|| wait_for_disconnection(socket.clone()));
+        let disconnection = phase.is_some().then(|| {
+            wait_for_disconnection(
+                tls_stream.clone(),
+                connection.arrival_time.clone(),
+                request.uri().path(),
+            )
+        });
         async move {
             let has_key = http::has_idempotency_key(&request);
             let response = tokio::select! {
@@ -302,21 +309,4 @@ impl Server {
         let Ok(response) = self.router.clone().call(Request::from_parts(head, body)).await;
         response
     }
-}
-
-/// A client that has only closed its sending side still reads, and one that has left sends the same
-/// FIN. So a request waits for one to two [`HALF_CLOSE_TIMEOUT`]s after either.
-async fn wait_for_disconnection(socket: Arc<Mutex<OwnedReadHalf>>) -> http::ApiError {
-    let has_received_fin = || {
-        let readiness = socket.lock().ready(Interest::READABLE).now_or_never();
-        readiness.is_some_and(|result| result.map_or(true, |ready| ready.is_read_closed()))
-    };
-    while !has_received_fin() {
-        sleep(HALF_CLOSE_TIMEOUT).await;
-    }
-    sleep(HALF_CLOSE_TIMEOUT).await;
-    let message =
-        format!("no outcome within timeout={HALF_CLOSE_TIMEOUT:?} of the client's half-close");
-    http::ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
-        .with_unknown_outcome(true)
 }

@@ -207,7 +207,9 @@ async fn half_closed_call_is_answered_and_does_not_wait_for_ever() {
     let mut delayed = start_call(&config, DELAYED_PATH).await;
     let mut unanswered = start_call(&config, UNANSWERED_PATH).await;
     delayed.shutdown().await.unwrap();
-    unanswered.shutdown().await.unwrap();
+    // A client may wait for the answer to its `close_notify` before it sends a FIN.
+    unanswered.get_mut().1.send_close_notify();
+    unanswered.flush().await.unwrap();
     assert!(read_until_closed(delayed).await.starts_with("HTTP/1.1 200"));
     skip_time(Duration::from_secs(21)).await;
     let response = read_until_closed(unanswered).await;
