@@ -64,14 +64,16 @@ pub enum SpawnStatus {
     Committed(String),
 }
 
-/// The shard of a new component.
+/// The shard of a new component. `R` is how the caller designates another component.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Placement {
-    /// The kernel spreads components over the shards that are not dedicated.
+pub enum Placement<R = Slot> {
+    /// The kernel chooses among the shards that are not dedicated.
     #[default]
     Any,
     Shard(u32),
+    /// The shard of this reference's component, even a dedicated one. The new component does not get the reference.
+    Near(R),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

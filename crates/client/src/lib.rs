@@ -47,7 +47,7 @@ pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
 pub use operator::{
     ClusterSurvey, Deployment, DeploymentIdentity, DeploymentOutcome, EncodedArguments, Operator,
-    SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments, collect_pages,
+    Placement, SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments, collect_pages,
 };
 pub use pending::Pending;
 pub use pool::SessionPool;
@@ -57,7 +57,7 @@ pub use vatwork_api::{ClientConfig, ConfigError, ShardRoute, Topology};
 // The types that an application must name, so that it needs no other Vatwork crate.
 pub use vatwork_abi::{
     ModuleHash, Reason, Upgrade,
-    services::{Placement, ServiceError, UpgradeOptions, UpgradeReport},
+    services::{ServiceError, UpgradeOptions, UpgradeReport},
 };
 pub use vatwork_types::{
     self as types, ComponentId, SessionId, ShardId,

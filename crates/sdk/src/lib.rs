@@ -63,7 +63,7 @@ pub mod prelude {
     pub use serde_bytes::ByteBuf;
     pub use vatwork_abi::{
         Incarnation, ModuleHash,
-        services::{Placement, ServiceError, UpgradeOptions, UpgradeReport},
+        services::{ServiceError, UpgradeOptions, UpgradeReport},
     };
     pub use vatwork_sdk_macros::{data, interface, object};
 
@@ -86,7 +86,7 @@ pub mod prelude {
         reference::{AnyRef, Reference, Termination},
         rejection::{ComponentName, Outcome, Reason, ReasonChain, Rejection, UpgradeMarker},
         reply::{Reply, defer_result},
-        services::{AdminRef, SpawnOptions, Spawned, SpawnerRef},
+        services::{AdminRef, Placement, SpawnOptions, Spawned, SpawnerRef},
         unknown_fields::UnknownFields,
         warn,
     };

@@ -5,18 +5,22 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use vatwork_abi::{
     ModuleHash,
+    codec::Slot,
     services::{
-        self, DeadLetterArguments, Placement, ServiceError, SpawnArguments, TerminateArguments,
+        self, DeadLetterArguments, ServiceError, SpawnArguments, TerminateArguments,
         UpgradeArguments, UpgradeOptions, UpgradeReport,
     },
 };
 
 use crate::{
-    Call, Reference,
+    AnyRef, Call, Reference,
     data::implement_named_data,
     prelude::{data, interface},
     record::encode,
 };
+
+/// The shard of a new component: `Any`, `Shard(number)` or `Near(reference.into())`.
+pub type Placement = services::Placement<AnyRef>;
 
 implement_named_data!(ModuleHash, Placement, ServiceError, UpgradeOptions, UpgradeReport);
 
@@ -49,6 +53,13 @@ impl SpawnerRef {
         arguments: &impl Serialize,
         SpawnOptions { labels, placement }: SpawnOptions,
     ) -> Call<Spawned<Root>> {
+        let placement = match placement {
+            Placement::Any => services::Placement::Any,
+            Placement::Shard(shard) => services::Placement::Shard(shard),
+            Placement::Near(reference) => {
+                services::Placement::Near(Slot(reference.get_local_name()))
+            }
+        };
         let arguments =
             SpawnArguments { module, arguments: encode(arguments), labels, placement, key: None };
         self.0.invoke(services::SPAWN, &arguments)

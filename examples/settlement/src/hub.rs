@@ -36,6 +36,9 @@ pub struct Hub {
     permit_count: u64,
     exit_notifier: ExitNotifierRef,
     audit_log: AuditLogRef,
+    /// Whether contracts and accounts are spawned in the shard of their registry.
+    #[serde(default)]
+    colocates_markets: bool,
 }
 
 #[data]
@@ -86,7 +89,11 @@ pub enum HubError {
 impl Hub {
     /// `retry_policy` applies to every subscription of the hub and of its accounts.
     #[init]
-    fn new(spawner: SpawnerRef, retry_policy: RetryPolicy) -> Self {
+    fn new(
+        spawner: SpawnerRef,
+        retry_policy: RetryPolicy,
+        colocates_markets: Option<bool>,
+    ) -> Self {
         Self {
             spawner,
             retry_policy,
@@ -96,6 +103,7 @@ impl Hub {
             permit_count: 0,
             exit_notifier: ExitNotifier::default().export(),
             audit_log: AuditLog::default().export(),
+            colocates_markets: colocates_markets.unwrap_or(false),
         }
     }
 
@@ -109,7 +117,10 @@ impl Hub {
         registry: MemberId,
     ) -> Result<Reply<CreatedMember>, HubError> {
         let registry = self.find_member_in_role(registry, Role::Registry)?.root.cast();
-        Ok(self.spawn_member(Role::Contract, module, None, |id| ContractArguments { id, registry }))
+        Ok(self.spawn_member(Role::Contract, module, Some(registry), |id| ContractArguments {
+            id,
+            registry,
+        }))
     }
 
     /// Creates an escrow that holds `deposit`, and lists it in `registry`.
@@ -248,13 +259,18 @@ impl Hub {
         &mut self,
         role: Role,
         module: ModuleHash,
-        listed_in: Option<RegistryRef>,
+        registry: Option<RegistryRef>,
         build_arguments: impl FnOnce(MemberId) -> A,
     ) -> Reply<CreatedMember> {
         self.last_member_id += 1;
         let id = self.last_member_id;
         let labels = [("role".to_owned(), format!("{role:?}").to_ascii_lowercase())].into();
-        let options = SpawnOptions { labels, ..SpawnOptions::default() };
+        let placement = match registry {
+            Some(registry) if self.colocates_markets => Placement::Near(registry.into()),
+            _ => Placement::Any,
+        };
+        let (options, listed_in) =
+            (SpawnOptions { labels, placement }, registry.filter(|_| role == Role::Escrow));
         let (reply, resolver) = defer_result();
         self.spawner
             .spawn::<AnyRef>(module, &build_arguments(id), options)

@@ -2,9 +2,8 @@
 
 use anyhow::Result;
 use rand::seq::SliceRandom;
-use vatwork_abi::services::Placement;
 use vatwork_checker::Event;
-use vatwork_client::NoArguments;
+use vatwork_client::{NoArguments, Placement};
 
 use super::{
     COMPONENT_COUNT_AT_SCALE_1, RATE_AT_SCALE_1, Receipt,

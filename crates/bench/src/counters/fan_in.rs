@@ -4,7 +4,7 @@ use std::iter::repeat_n;
 
 use anyhow::{Context as _, Result};
 use serde_json::json;
-use vatwork_abi::services::Placement;
+use vatwork_client::Placement;
 
 use super::{
     COMPONENT_COUNT_AT_SCALE_1,

@@ -7,10 +7,12 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 use vatwork_abi::{
     ModuleHash,
-    services::{Placement, UpgradeOptions, UpgradeReport},
+    services::{UpgradeOptions, UpgradeReport},
 };
 use vatwork_checker::{Actor, Event, Version};
-use vatwork_client::{NoArguments, Operator, Reference, Session, SessionOptions, SpawnOptions};
+use vatwork_client::{
+    NoArguments, Operator, Placement, Reference, Session, SessionOptions, SpawnOptions,
+};
 use vatwork_types::{ComponentId, ShardId, control::ControlRequest};
 
 use super::{

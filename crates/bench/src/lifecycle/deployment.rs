@@ -5,9 +5,9 @@ use bench_lifecycle::account::Funds;
 use futures::{future::try_join_all, try_join};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use vatwork_abi::{ModuleHash, services::Placement};
+use vatwork_abi::ModuleHash;
 use vatwork_checker::{Actor, Event, Version};
-use vatwork_client::{Operator, Reference, SpawnOptions};
+use vatwork_client::{Operator, Placement, Reference, SpawnOptions};
 use vatwork_types::{ComponentId, session::Capability};
 
 use super::{LifecycleOptions, Shape, upgrades::UpgradeTimes};

@@ -85,6 +85,7 @@ pub async fn audit_run(controller: &Controller, timeline: &Timeline) -> Result<F
     let entries = [
         ("hub_references", json!(options.hub_references)),
         ("hub_placement", json!(controller.hub_placement)),
+        ("placement", json!(options.placement)),
         ("cross_market", json!(options.cross_market)),
         ("session_count", json!(options.session_count)),
         ("upload_early", json!(options.upload_early)),

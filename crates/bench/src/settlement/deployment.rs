@@ -10,13 +10,13 @@ use settlement::{
     hub::Role,
     subscription::RetryPolicy,
 };
-use vatwork_abi::{ModuleHash, services::Placement};
+use vatwork_abi::ModuleHash;
 use vatwork_checker::{Event, Version};
-use vatwork_client::{Operator, Reference, SpawnOptions};
-use vatwork_types::{ComponentId, ShardId, session::Capability};
+use vatwork_client::{Operator, Placement, Reference, SpawnOptions};
+use vatwork_types::{ComponentId, session::Capability};
 
 use super::{
-    SettlementOptions,
+    MarketPlacement, SettlementOptions,
     controller::Controller,
     fixed_state::record_fixed_state,
     layout::{HUB, Layout},
@@ -89,8 +89,7 @@ pub async fn deploy_components(
         Modules::upload_version(context, 2).await?;
     }
     let placement = context.choose_hub_placement(hub_placement, "settlement-hub").await?;
-    let hub =
-        spawn_hub(context, &operator, v1_modules.hub, placement, options.retry.into()).await?;
+    let hub = spawn_hub(context, &operator, v1_modules.hub, placement, options).await?;
     let mut controller = Controller {
         context: context.clone(),
         options,
@@ -138,26 +137,29 @@ async fn spawn_hub(
     operator: &Operator,
     module: ModuleHash,
     placement: Placement,
-    retry_policy: RetryPolicy,
+    options: SettlementOptions,
 ) -> Result<ComponentId> {
     #[derive(Serialize)]
     struct HubArguments {
         spawner: Reference,
         retry_policy: RetryPolicy,
+        colocates_markets: bool,
     }
 
-    let shard = match placement {
-        Placement::Shard(shard) => ShardId(shard),
-        Placement::Any => context.client.get_topology().choose_shard()?,
+    let shard = match operator.resolve_placement(placement).await? {
+        Some(shard) => shard,
+        None => context.client.get_topology().choose_shard()?,
     };
     let session = operator.get_pool().get_session(shard).await?;
     let spawner = session.import(Capability::Spawner).await?;
+    let colocates_markets = options.placement == MarketPlacement::Near;
+    let arguments = HubArguments { spawner, retry_policy: options.retry.into(), colocates_markets };
     let options = SpawnOptions {
         labels: [("role".to_owned(), "hub".to_owned())].into(),
         placement,
         session: Some(session),
     };
-    Ok(operator.spawn(module, &HubArguments { spawner, retry_policy }, options).await?.component)
+    Ok(operator.spawn(module, &arguments, options).await?.component)
 }
 
 /// The hub numbers its members in the order of these calls, which must agree with the layout.

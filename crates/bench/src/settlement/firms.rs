@@ -9,6 +9,7 @@ use vatwork_client::{Reference, Session, SessionPool};
 use vatwork_types::{ComponentId, session::Capability};
 
 use super::{
+    MarketPlacement,
     deployment::Deployment,
     layout::{HUB, Layout},
     single_call::CallStream,
@@ -38,8 +39,29 @@ struct Firm {
     streams: FxHashMap<MemberId, Rc<CallStream>>,
 }
 
-/// The accounts are assigned to the firms round-robin.
-pub struct Firms(Vec<Firm>);
+/// Assigns the accounts to the firms round-robin, within each of `group_count` groups of both.
+#[derive(Clone, Copy)]
+struct Assignment {
+    firm_count: usize,
+    /// 1, or the number of markets if a firm's accounts are to be in one market.
+    group_count: usize,
+}
+
+impl Assignment {
+    fn get_firm_index(self, account: MemberId) -> usize {
+        let (rank, group) =
+            (account as usize / self.group_count, account as usize % self.group_count);
+        match self.firm_count.saturating_sub(group).div_ceil(self.group_count) {
+            0 => group % self.firm_count,
+            group_size => group + rank % group_size * self.group_count,
+        }
+    }
+}
+
+pub struct Firms {
+    firms: Vec<Firm>,
+    assignment: Assignment,
+}
 
 impl Firms {
     /// Connects this worker's share of `--session-count`, or else one firm with a pool.
@@ -56,15 +78,24 @@ impl Firms {
             "session_count={firm_count} is below the generators' thread_count={worker_count}"
         );
         let firm_count = (firm_count - worker_index).div_ceil(worker_count) as usize;
+        let is_near = deployment.options.placement == MarketPlacement::Near;
+        let assignment = Assignment {
+            firm_count,
+            group_count: if is_near { layout.registries.len() } else { 1 },
+        };
         let firms = run_concurrently(0..firm_count, CONNECTION_CONCURRENCY, async |index| {
-            let options = context.get_session_options();
+            let accounts =
+                layout.accounts.clone().filter(|id| assignment.get_firm_index(*id) == index);
+            let mut options = context.get_session_options();
             let sessions = match session_count {
                 None => Sessions::Pool(SessionPool::with_options(&context.client, options)),
                 Some(_) => {
+                    let first_account = accounts.clone().next().filter(|_| is_near);
+                    options.shard =
+                        first_account.map(|id| deployment.components[id as usize].shard);
                     Sessions::Single(context.connect_client().await?.open_session(options).await?)
                 }
             };
-            let accounts = layout.accounts.clone().filter(|id| *id as usize % firm_count == index);
             let targets =
                 accounts.flat_map(|id| layout.list_approved_contracts(id).chain([id, HUB]));
             let sender = context.allocate_session_actor();
@@ -77,17 +108,17 @@ impl Firms {
         });
         let mut firms = firms.await?;
         firms.sort_by_key(|(index, _)| *index);
-        Ok(Self(firms.into_iter().map(|(_, firm)| firm).collect()))
+        Ok(Self { firms: firms.into_iter().map(|(_, firm)| firm).collect(), assignment })
     }
 
     /// `target` is the hub, `account` or a contract that it has approved.
     pub fn get_stream(&self, account: MemberId, target: MemberId) -> &Rc<CallStream> {
-        &self.0[account as usize % self.0.len()].streams[&target]
+        &self.firms[self.assignment.get_firm_index(account)].streams[&target]
     }
 
     /// Call once, after the last reply.
     pub async fn close(self) -> Result<()> {
-        let closures = map_concurrently(self.0, async |Firm { sessions, streams }| {
+        let closures = map_concurrently(self.firms, async |Firm { sessions, streams }| {
             streams.values().for_each(|stream| stream.record_sent_count());
             match sessions {
                 Sessions::Pool(pool) => Ok(pool.close_sessions().await?),
@@ -95,5 +126,29 @@ impl Firms {
             }
         });
         closures.await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn every_firm_has_accounts_and_those_of_one_market_if_there_are_enough_firms() {
+        const MARKET_COUNT: u32 = 5;
+        for firm_count in 1..20 {
+            let assignment = Assignment { firm_count, group_count: MARKET_COUNT as usize };
+            let mut markets = BTreeMap::<_, BTreeSet<_>>::new();
+            for account in 100..200 {
+                markets
+                    .entry(assignment.get_firm_index(account))
+                    .or_default()
+                    .insert(account % MARKET_COUNT);
+            }
+            assert!(markets.keys().copied().eq(0..firm_count));
+            assert_eq!(markets.values().all(|markets| markets.len() == 1), firm_count >= 5);
+        }
     }
 }

@@ -34,6 +34,9 @@ pub struct SettlementOptions {
     #[arg(long, value_name = "FRACTION", default_value = "0")]
     #[arg(value_parser = |text: &str| parse_number(text, 0.0..=1.0))]
     pub cross_market: f64,
+    /// Where the members of a market are spawned
+    #[arg(long, value_enum, default_value_t)]
+    pub placement: MarketPlacement,
     /// Independent clients with one session each [default: a pool with a session in every shard]
     #[arg(long, value_name = "COUNT", conflicts_with = "partition_by_shard")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=10_000))]
@@ -50,6 +53,16 @@ pub struct SettlementOptions {
     /// Upload version 2 during the set-up, so that it is compiled before the upgrade is requested
     #[arg(long)]
     pub upload_early: bool,
+}
+
+#[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum MarketPlacement {
+    /// The kernel spreads them over the shards
+    #[default]
+    Any,
+    /// In the shard of their registry, as are the sessions of their clients
+    Near,
 }
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,9 +8,11 @@ use std::sync::{
 use anyhow::{Context as _, Result};
 use parking_lot::Mutex;
 use rand::SeedableRng;
-use vatwork_abi::{ModuleHash, services::Placement};
+use vatwork_abi::ModuleHash;
 use vatwork_checker::Actor;
-use vatwork_client::{Client, ClientConfig, ClientStatistics, Operator, Session, SessionOptions};
+use vatwork_client::{
+    Client, ClientConfig, ClientStatistics, Operator, Placement, Session, SessionOptions,
+};
 use vatwork_types::ShardId;
 
 use crate::{

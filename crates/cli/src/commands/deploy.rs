@@ -5,13 +5,18 @@ use std::{collections::BTreeMap, path::PathBuf};
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
-use vatwork_abi::{ModuleHash, services::Placement};
+use vatwork_abi::ModuleHash;
 use vatwork_client::{
-    Deployment, DeploymentIdentity, DeploymentOutcome, EncodedArguments, Operator, SpawnOptions,
+    Deployment, DeploymentIdentity, DeploymentOutcome, EncodedArguments, Operator, Placement,
+    SpawnOptions,
 };
 use vatwork_types::{ComponentId, ShardId, hash_module};
 
-use crate::{connection::ConnectionOptions, input, output::OutputOptions};
+use crate::{
+    connection::{ConnectionOptions, resolve_component},
+    input,
+    output::OutputOptions,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,6 +34,9 @@ pub struct Arguments {
     /// Create the component in this shard
     #[arg(long)]
     shard: Option<u32>,
+    /// Create the component in the shard of this one, so that calls between them take one commit
+    #[arg(long, value_name = "COMPONENT", conflicts_with_all = ["shard", "dedicated"])]
+    near: Option<String>,
     /// Give the component a shard of its own
     #[arg(long, conflicts_with = "shard")]
     dedicated: bool,
@@ -91,8 +99,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let start_arguments = input::read_arguments(&arguments.arguments)?;
     let (module, placement) = (hash_module(&wasm), (arguments.shard, arguments.dedicated));
     let replaces = arguments.replaces;
-    let fingerprint =
-        input::compute_fingerprint(&(module, &start_arguments, &labels, placement, replaces));
+    let request = (module, &start_arguments, &labels, placement, replaces);
+    // Without --near, the fingerprint is the one that earlier releases have stored.
+    let fingerprint = match &arguments.near {
+        Some(near) => input::compute_fingerprint(&(request, near)),
+        None => input::compute_fingerprint(&request),
+    };
     let identity = DeploymentIdentity { name, replaces, fingerprint: Some(&fingerprint) };
     upload.connection.run_command(async |operator| {
         // A refused or repeated run uploads nothing, and adds no dedicated shard.
@@ -144,8 +156,12 @@ impl Arguments {
     }
 
     async fn select_shard(&self, operator: &Operator) -> Result<ShardId> {
-        Ok(match self.shard {
-            Some(shard) => ShardId(shard),
+        let placement = match &self.near {
+            Some(name) => Placement::Near(resolve_component(operator, name).await?),
+            None => self.shard.map_or(Placement::Any, Placement::Shard),
+        };
+        Ok(match operator.resolve_placement(placement).await? {
+            Some(shard) => shard,
             // Repeating a failed deployment reuses its shard.
             None if self.dedicated => {
                 operator.create_shard(&format!("deploy {}", self.name), true).await?

@@ -120,6 +120,21 @@ fn named_session_keeps_references_and_idempotency_keys() {
 }
 
 #[test]
+fn deploy_near_uses_the_shard_of_an_existing_component() {
+    let cluster = TestCluster::start(1);
+    let hub = cluster.run_json("deploy hub counter_v1.wasm --dedicated");
+    for (name, near) in [("first", "hub"), ("second", hub["component"].as_str().unwrap())] {
+        let command = format!("deploy {name} counter_v1.wasm --near {near}");
+        assert_eq!(cluster.run_json(&command)["shard"], hub["shard"]);
+        assert_eq!(cluster.run_json(&command)["is_repetition"], true);
+    }
+    cluster.assert_failure("deploy first counter_v1.wasm --near second", "already bound");
+    cluster.assert_failure("deploy third counter_v1.wasm --near absent", "absent");
+    cluster.assert_failure("deploy third counter_v1.wasm --near c1.5.5", "c1.5.5");
+    assert_eq!(cluster.run_json("list").as_array().unwrap().len(), 3);
+}
+
+#[test]
 fn dry_run_names_the_holders_of_promises_and_transient_objects() {
     let cluster = TestCluster::start(1);
     let hub = cluster.run_json("deploy hub test_probe.wasm --dedicated")["component"].take();

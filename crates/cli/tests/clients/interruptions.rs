@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, fs::File};
 
 use vatwork_abi::services::{self, SpawnArguments};
 use vatwork_client::{
-    Capability, DeploymentIdentity, DeploymentOutcome, NoArguments, Operator, Placement, Reference,
-    ShardId, SpawnOptions,
+    Capability, DeploymentIdentity, DeploymentOutcome, NoArguments, Operator, Reference, ShardId,
+    SpawnOptions,
     types::control::{ControlRequest, ControlResponse, NameReservation},
 };
 
@@ -71,7 +71,7 @@ async fn spawn_with_key(cluster: &TestCluster, operator: &Operator, key: &str) -
         module: cluster.run("upload counter_v1.wasm").parse().unwrap(),
         arguments: session.encode_value(&NoArguments {}).unwrap(),
         labels: BTreeMap::new(),
-        placement: Placement::Shard(1),
+        placement: services::Placement::Shard(1),
         key: Some(key.to_owned()),
     };
     let spawner = session.import(Capability::Spawner).await.unwrap();

@@ -11,11 +11,10 @@ use std::{
 
 use tempfile::TempDir;
 use tokio::{runtime::Runtime, task::JoinSet, time::timeout};
-use vatwork_abi::{
-    ModuleHash,
-    services::{Placement, UpgradeOptions},
+use vatwork_abi::{ModuleHash, services::UpgradeOptions};
+use vatwork_client::{
+    Client, ClientConfig, NoArguments, Operator, Placement, Reference, SpawnOptions,
 };
-use vatwork_client::{Client, ClientConfig, NoArguments, Operator, Reference, SpawnOptions};
 use vatwork_launcher::{ClusterOptions, LocalCluster};
 use vatwork_types::{
     ComponentId, NodeId, ShardId,

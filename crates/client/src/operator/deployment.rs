@@ -6,17 +6,14 @@
 //! A deployment first reserves the name with the shard and the key of its spawn. One that finds an
 //! unfinished reservation cancels that spawn, or gives the name to the component that it created.
 
-use vatwork_abi::{
-    ModuleHash,
-    services::{Placement, ServiceError},
-};
+use vatwork_abi::{ModuleHash, services::ServiceError};
 use vatwork_types::{
-    ComponentId, ShardId,
+    ComponentId,
     control::{ControlRequest, ControlResponse, NameReservation},
     request::RequestError,
 };
 
-use super::{Deployment, Operator, SpawnOptions, StartArguments};
+use super::{Deployment, Operator, Placement, SpawnOptions, StartArguments};
 use crate::{Error, Result, generate_key};
 
 /// Which deployment of a name is meant.
@@ -69,9 +66,9 @@ impl Operator {
         options: SpawnOptions,
     ) -> Result<DeploymentOutcome> {
         let name = identity.name;
-        let shard = match options.placement {
-            Placement::Shard(shard) => ShardId(shard),
-            Placement::Any => self.choose_shard(identity.replaces).await?,
+        let shard = match self.resolve_placement(options.placement).await? {
+            Some(shard) => shard,
+            None => self.choose_shard(identity.replaces).await?,
         };
         let reservation = loop {
             let expected_key = match self.resolve_name_state(identity).await? {

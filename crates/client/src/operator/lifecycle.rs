@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatwork_abi::{
     ModuleHash, Reason, Value,
     services::{
-        self, DeadLetterArguments, KeyArguments, Placement, ServiceError, SpawnArguments,
-        SpawnStatus, TerminateArguments, UpgradeArguments, UpgradeOptions, UpgradeReport,
+        self, DeadLetterArguments, KeyArguments, ServiceError, SpawnArguments, SpawnStatus,
+        TerminateArguments, UpgradeArguments, UpgradeOptions, UpgradeReport,
     },
 };
 use vatwork_types::{
@@ -18,6 +18,9 @@ use super::{MAP_POLL_INTERVAL, Operator};
 use crate::{Error, NoArguments, Reference, Result, Session};
 
 const SPAWN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The shard of a new component: `Any`, `Shard(number)` or `Near(component)`.
+pub type Placement = services::Placement<ComponentId>;
 
 #[derive(Clone, Debug, Default)]
 pub struct SpawnOptions {
@@ -79,6 +82,10 @@ impl Operator {
             root: Reference,
             admin: Reference,
         }
+        let placement = match self.resolve_placement(placement).await? {
+            Some(shard) => services::Placement::Shard(shard.0),
+            None => services::Placement::Any,
+        };
         let spawner = self.get_spawner(session).await?;
         let arguments = arguments.encode_arguments(spawner.get_session())?;
         let arguments = SpawnArguments { module, arguments, labels, placement, key };
@@ -94,6 +101,17 @@ impl Operator {
             }
         };
         Ok(Deployment { component: root.identify().await?, root, admin })
+    }
+
+    /// The shard that `placement` requires, if any. The component of `Near` must exist, but may have terminated.
+    pub async fn resolve_placement(&self, placement: Placement) -> Result<Option<ShardId>> {
+        Ok(match placement {
+            Placement::Any => None,
+            Placement::Shard(shard) => Some(ShardId(shard)),
+            Placement::Near(component) => {
+                Some(self.get_component(component).await?.summary.component.shard)
+            }
+        })
     }
 
     /// Returns the component that the spawn with `key` has created in `shard`. If there is none,

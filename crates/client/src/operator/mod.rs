@@ -14,7 +14,7 @@ use std::{sync::Arc, time::Duration};
 pub use cluster_map::ClusterSurvey;
 pub use deployment::{DeploymentIdentity, DeploymentOutcome};
 pub use inspection::collect_pages;
-pub use lifecycle::{Deployment, EncodedArguments, SpawnOptions, StartArguments};
+pub use lifecycle::{Deployment, EncodedArguments, Placement, SpawnOptions, StartArguments};
 pub use shards::SHARD_PROPAGATION_TIMEOUT;
 use vatwork_types::SessionId;
 

@@ -50,6 +50,14 @@ impl Kernel {
         let placement = decode_spawn_request(request)?.placement;
         match placement {
             Placement::Any => Ok(self.select_shard()),
+            Placement::Near(slot) => {
+                let component = request.arguments.slots[slot.0.counter as usize].get_receiver();
+                let message =
+                    "placement.near must be a reference to an object or to an Admin".into();
+                let component =
+                    component.ok_or(vatwork_abi::Reason::InvalidArguments { message })?;
+                Ok(self.get_location(component))
+            }
             Placement::Shard(shard) => Some(ShardId(shard))
                 .filter(|shard| *shard == self.shard || self.lifecycle.get_shards().contains(shard))
                 .ok_or_else(|| create_failure(&ServiceError::UnknownShard { shard })),

@@ -1,5 +1,7 @@
 //! The two ends of a transaction: the event that the guest receives, and its completion.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 use vatwork_abi::{
     Completion, Event, Failure, LocalName, Reason, Record, Rejection, SchemaOwner, Value,
@@ -140,7 +142,13 @@ impl Scope<'_> {
         self.transaction.is_own_message =
             request.sender == Sender::from_component(self.transaction.component);
         let slots = request.arguments.slots.clone();
-        let names: Vec<_> = slots.into_iter().map(|slot| self.import_identity(slot)).collect();
+        // Names can be guessed, so the slot of `Placement::Near` must not get one. An unused resolver is dropped.
+        let used_indexes = BTreeSet::from_iter(arguments.slots.iter().copied());
+        let import_slot = |(index, slot): (usize, Identity)| {
+            (used_indexes.contains(&index) || slot.as_resolver().is_some())
+                .then(|| self.import_identity(slot))
+        };
+        let names = Vec::from_iter(slots.into_iter().enumerate().map(import_slot));
         if self.transaction.version.incarnation == 1 {
             let root_kind = self.transaction.version.manifest.root_kind.clone();
             let kind = self.find_schema_index(&SchemaOwner::Kind(root_kind))?;
@@ -148,7 +156,9 @@ impl Scope<'_> {
             self.transaction.changes.objects.insert(get_root_name(self.holder), root);
             self.transaction.is_root_unwritten = true;
         }
-        Ok(Event::Start { arguments: map_value(arguments, |index| names[index]) })
+        Ok(Event::Start {
+            arguments: map_value(arguments, |index| names[index].expect("index is used")),
+        })
     }
 
     /// Returns `None` if the transaction is to commit, or the rejection with which it aborted.

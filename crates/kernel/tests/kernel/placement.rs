@@ -27,6 +27,7 @@ struct Child {
 struct Factory {
     client: Client,
     root: Slot,
+    spawner: Slot,
     child_module: ModuleHash,
     spawn_count: u64,
     /// How often the `start` of each child has run, by its number.
@@ -82,6 +83,7 @@ impl Factory {
         let mut factory = Self {
             client,
             root,
+            spawner: Slot(spawner),
             child_module: module,
             spawn_count: 0,
             start_counts: Rc::default(),
@@ -269,4 +271,51 @@ fn spawns_avoid_a_shard_that_lacks_their_module_while_the_registry_is_down() {
     factory.client.is_registry_down = true;
     assert!(factory.spawn_steadily(SECOND, 1, &child) > 0);
     assert_eq!(factory.spawn_steadily(5 * SECOND, 1, &child), 0);
+}
+
+#[test]
+fn child_starts_near_an_object_or_an_admin_even_in_a_dedicated_shard() {
+    let mut factory = Factory::new(4);
+    let [third, fourth] = [3, 4].map(|shard| factory.client.spawn_service(shard));
+    factory
+        .client
+        .get_shard(1)
+        .kernel
+        .set_shards((1..=4).map(|shard| (ShardId(shard), shard == 4)));
+    let root = factory.root;
+    for (count, reference) in [(1, root), (5, third.root), (9, fourth.admin)] {
+        factory.spawn_children(count, &Child::default(), Placement::Near(reference));
+    }
+    let spawner = factory.spawner;
+    factory.spawn_children(1, &Child::default(), Placement::Near(spawner));
+    factory.client.run_until_idle();
+    assert_eq!(factory.count_children(), [1, 0, 5, 9]);
+    let [letter] = factory.client.list_dead_letters(root).try_into().unwrap();
+    assert!(letter.cause.contains("placement.near must be"), "cause={}", letter.cause);
+    factory.client.audit_state();
+}
+
+#[test]
+fn child_cannot_guess_a_name_for_the_reference_that_it_was_placed_near() {
+    for is_argument in [true, false] {
+        let mut factory = Factory::new(2);
+        let [victim, other] = [(); 2].map(|()| factory.client.spawn_service(2).root);
+        // It calls the object whose name is at a given distance from that of its last party.
+        let run_guesser = |guest: &mut Guest, event| {
+            let Event::Start { arguments } = event else { unreachable!() };
+            let Child { number, parties, .. } = from_value(&arguments);
+            let Slot(known) = *parties.last().unwrap();
+            let target = LocalName { counter: (known.counter + number).wrapping_sub(8), ..known };
+            let (method, arguments, reply) = ("add".into(), to_value(1), ReplyMode::OneWay);
+            guest.write_root(())?;
+            guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
+            Ok(Completion::Return(Value::null()))
+        };
+        factory.child_module =
+            factory.client.engine.register_module(create_manifest(&[], &[], 1), run_guesser);
+        let parties = is_argument.then_some(victim).into_iter().chain([other]).collect();
+        factory.spawn_children(16, &Child { parties, ..Child::default() }, Placement::Near(victim));
+        factory.client.run_until_idle();
+        assert_eq!(factory.client.call_method::<u64>(victim, "add", 0), u64::from(is_argument));
+    }
 }

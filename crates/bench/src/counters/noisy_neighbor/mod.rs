@@ -11,7 +11,7 @@ use anyhow::{Context as _, Result};
 use clap::ValueEnum;
 use rand::seq::IndexedRandom;
 use serde_json::json;
-use vatwork_abi::services::Placement;
+use vatwork_client::Placement;
 
 use self::offences::{Offence, OffenceKind};
 use super::{

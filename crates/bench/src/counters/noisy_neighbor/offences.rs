@@ -4,8 +4,8 @@ use anyhow::{Result, bail};
 use clap::ValueEnum;
 use serde::Serialize;
 use serde_json::json;
-use vatwork_abi::services::{Placement, ServiceError};
-use vatwork_client::{Error, NoArguments, Reference};
+use vatwork_abi::services::ServiceError;
+use vatwork_client::{Error, NoArguments, Placement, Reference};
 
 use crate::{
     counters::{

@@ -29,6 +29,19 @@ fn spawn_reports_an_init_error_or_returns_the_root_and_the_admin() {
 }
 
 #[test]
+fn spawn_near_a_reference_uses_its_shard() {
+    let mut cluster = TestCluster::new(3);
+    let (spawner, module) = (cluster.get_spawner(), cluster.upload_module("counter_v1"));
+    for shard in [3, 3, 1] {
+        let neighbor: CounterRef = cluster.spawn_in(shard, "counter_v1", &());
+        let options =
+            SpawnOptions { placement: Placement::Near(neighbor.into()), ..Default::default() };
+        let spawned = cluster.call(spawner.spawn::<CounterRef>(module, &(), options)).unwrap();
+        assert_eq!(cluster.get_shard(spawned.root), shard);
+    }
+}
+
+#[test]
 fn admin_suspends_resumes_redelivers_and_rolls_back() {
     let mut cluster = TestCluster::new(1);
     let counter: CounterRef = cluster.spawn("counter_v1", &());
