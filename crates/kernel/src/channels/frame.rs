@@ -224,6 +224,8 @@ pub struct Signals {
     pub trees: Vec<TreeSignal>,
     /// See [`crate::flow_control::shard_load`].
     pub load_percent: u8,
+    /// See [`crate::lifecycle::placement::lifetimes`].
+    pub early_exit_counts: BTreeMap<crate::lifecycle::placement::lifetimes::ModuleTag, u32>,
 }
 
 impl Frame<Bytes> {

@@ -143,6 +143,12 @@ impl Channels {
         self.get_link_mut(peer).get_signals_mut()
     }
 
+    /// Like [`Self::get_signals_mut`], for signals that can wait for a frame to share.
+    pub fn get_lazy_signals_mut(&mut self, peer: ShardId, now: MonotonicTime) -> &mut Signals {
+        self.schedule_lazy_frame(peer, now);
+        self.get_link_mut(peer).get_signals_mut()
+    }
+
     /// Sends every unacknowledged segment again.
     pub fn restart_transmission(&mut self, peer: ShardId) {
         if self.links.get_mut(&peer).is_some_and(Link::restart_transmission) {

@@ -29,6 +29,9 @@ impl Kernel {
             self.channels.get_link_mut(peer).record_deferral(retransmit_time);
         }
         self.receive_load_report(peer, frame.signals.load_percent);
+        for (module, exit_count) in frame.signals.early_exit_counts {
+            self.receive_early_exits(module, exit_count);
+        }
         if frame.signals.has_gap {
             self.channels.restart_transmission(peer);
         }

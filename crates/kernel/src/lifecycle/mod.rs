@@ -8,7 +8,7 @@ mod migration;
 pub mod module_rows;
 mod modules;
 pub mod obsolete;
-mod placement;
+pub mod placement;
 mod progress;
 mod record_sample;
 mod rejection_queues;

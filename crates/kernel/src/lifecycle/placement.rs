@@ -1,18 +1,30 @@
 //! Chooses the shard of a spawn that names none. See `journal/design/spawn-placement.md`.
 //!
 //! Shards take turns, and one that is unavailable or overloaded misses its turn. Both are known from the frames that
-//! flow anyway. A spawn is placed once: it stays in the channel of a shard that fails, which may have started it.
-//! All of this state is volatile, and affects only where a component runs.
+//! flow anyway. A [short-lived](lifetimes) child starts beside its *parties* instead, which are its spawner and the
+//! references in its arguments, unless their shards are much busier than the one whose turn it is.
+//!
+//! A spawn is placed once: it stays in the channel of a shard that fails, which may have started it. All of this state
+//! is volatile, and affects only where a component runs.
+
+pub mod lifetimes;
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
+use lifetimes::{Lifetimes, ModuleTag};
 use rustc_hash::FxHashMap;
+use vatwork_abi::ModuleHash;
 use vatwork_types::{MonotonicTime, ShardId};
 
-use crate::{Kernel, flow_control::shard_load::OVERLOAD_PERCENT, identity::HolderId};
+use crate::{
+    Kernel,
+    flow_control::shard_load::OVERLOAD_PERCENT,
+    identity::{HolderId, Identity, Message},
+};
 
 /// A shard reports full load while a spawn has waited there for this long, as for its module or for disk space.
 const MAX_START_DELAY: Duration = Duration::from_millis(500);
@@ -20,6 +32,11 @@ const MAX_START_DELAY: Duration = Duration::from_millis(500);
 const LOAD_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// If this many shards in a row are overloaded, the first one keeps its turn.
 const MAX_OVERLOADED_TURN_COUNT: usize = 4;
+
+/// A party's shard gets a short-lived child unless its load exceeds that of the shard in turn by more than this.
+const MAX_EXCESS_LOAD_PERCENT: u8 = 25;
+/// Further references in a spawn's arguments do not count as parties.
+const MAX_PARTY_COUNT: usize = 16;
 
 struct LoadReport {
     percent: u8,
@@ -34,7 +51,10 @@ pub struct Placer {
     shared_shards: Vec<ShardId>,
     /// The shards without a majority, according to the cluster map.
     down_shards: BTreeSet<ShardId>,
-    turn: usize,
+    /// The last turn of long-lived and of short-lived children. With one counter, a fixed ratio of the two could
+    /// give all long-lived ones to one shard.
+    turns: [usize; 2],
+    lifetimes: Lifetimes,
     loads: FxHashMap<ShardId, LoadReport>,
     /// The spawns in this shard whose `start` has yet to end, each with the time of its first attempt.
     pending_starts: BTreeMap<HolderId, MonotonicTime>,
@@ -43,7 +63,7 @@ pub struct Placer {
 impl Placer {
     /// `seed` selects the first turn.
     pub fn new(seed: u64) -> Self {
-        Self { turn: seed as u32 as usize, ..Self::default() }
+        Self { turns: [seed as u32 as usize; 2], ..Self::default() }
     }
 
     pub fn get_shards(&self) -> &BTreeSet<ShardId> {
@@ -92,15 +112,62 @@ impl Kernel {
         self.lifecycle.placer.pending_starts.remove(&component);
     }
 
-    /// Takes the next turn.
-    pub(super) fn select_shard(&mut self) -> ShardId {
-        let Placer { turn, shared_shards, .. } = &self.lifecycle.placer;
-        if shared_shards.is_empty() {
+    /// `component` was placed by the shard `source`.
+    pub(super) fn record_spawn_arrival(&mut self, component: HolderId, source: ShardId) {
+        self.lifecycle.placer.lifetimes.record_arrival(component, source, self.now.monotonic);
+    }
+
+    pub(super) fn report_early_exit(&mut self, component: HolderId, module: ModuleHash) {
+        let now = self.now.monotonic;
+        match self.lifecycle.placer.lifetimes.record_exit(component, now) {
+            Some(source) if source == self.shard => self.receive_early_exits(module.into(), 1),
+            Some(source) => {
+                let counts = &mut self.channels.get_lazy_signals_mut(source, now).early_exit_counts;
+                *counts.entry(module.into()).or_default() += 1;
+            }
+            None => {}
+        }
+    }
+
+    pub(crate) fn receive_early_exits(&mut self, module: ModuleTag, exit_count: u32) {
+        self.lifecycle.placer.lifetimes.add_early_exits(module, exit_count);
+    }
+
+    /// `request` spawns an instance of `module`.
+    pub(super) fn select_shard(&mut self, request: &Message, module: ModuleHash) -> ShardId {
+        let placer = &mut self.lifecycle.placer;
+        if placer.shared_shards.is_empty() {
             return self.shard;
         }
-        let turn = self.find_turn(*turn + 1..*turn + 1 + shared_shards.len());
-        self.lifecycle.placer.turn = turn;
-        self.lifecycle.placer.get_turn_shard(turn)
+        let is_short_lived = placer.lifetimes.record_spawn(module.into());
+        let first_turn = placer.turns[usize::from(is_short_lived)] + 1;
+        let turns = first_turn..first_turn + placer.shared_shards.len();
+        let turn = self.find_turn(turns);
+        self.lifecycle.placer.turns[usize::from(is_short_lived)] = turn;
+        let turn_shard = self.lifecycle.placer.get_turn_shard(turn);
+        is_short_lived
+            .then(|| self.find_party_shard(request, turn_shard))
+            .flatten()
+            .unwrap_or(turn_shard)
+    }
+
+    /// Prefers the shard with the most parties, and then this one, where the spawn takes no further commit.
+    fn find_party_shard(&mut self, request: &Message, turn_shard: ShardId) -> Option<ShardId> {
+        let parties = request.arguments.slots.iter().filter_map(Identity::get_receiver);
+        let shards = parties.take(MAX_PARTY_COUNT).map(|party| self.get_location(party));
+        let party_shards = Vec::from_iter([self.shard].into_iter().chain(shards));
+        let mut shards = party_shards.clone();
+        shards.retain(|shard| self.lifecycle.placer.shared_shards.binary_search(shard).is_ok());
+        shards.sort_by_cached_key(|shard| {
+            Reverse(party_shards.iter().filter(|other| *other == shard).count())
+        });
+        let turn_percent = self.find_load(turn_shard).unwrap_or(u8::MAX);
+        let max_percent = turn_percent
+            .saturating_add(MAX_EXCESS_LOAD_PERCENT)
+            .min(turn_percent.max(OVERLOAD_PERCENT - 1));
+        shards
+            .into_iter()
+            .find(|shard| self.find_load(*shard).is_some_and(|percent| percent <= max_percent))
     }
 
     /// The first of `turns` whose shard is neither overloaded nor unavailable, or else only overloaded.

@@ -47,9 +47,9 @@ impl Kernel {
         &mut self,
         request: &Message,
     ) -> Result<ShardId, Rejection<Identity>> {
-        let placement = decode_spawn_request(request)?.placement;
+        let SpawnArguments { module, placement, .. } = decode_spawn_request(request)?;
         match placement {
-            Placement::Any => Ok(self.select_shard()),
+            Placement::Any => Ok(self.select_shard(request, module)),
             Placement::Near(slot) => {
                 let component = request.arguments.slots[slot.0.counter as usize].get_receiver();
                 let message =
@@ -76,6 +76,7 @@ impl Kernel {
         }
         let row = Component::new(Status::Spawning, arguments.module, arguments.labels);
         self.store.insert(ComponentKey(component), row);
+        self.record_spawn_arrival(component, request.sender.shard);
         self.create_reference_tree(self.get_component_id(component));
         if let Some(ancestry) = ancestry {
             self.add_tree_member(component, ancestry);

@@ -28,8 +28,10 @@ impl Kernel {
         let incarnation = self.store.get_component(component).incarnation;
         self.record_final_traps(component, incarnation);
         let row = self.store.get_component_mut(component);
-        self.lifecycle.modules.retain_module(row.module);
-        for module in [Some(row.module), row.previous_module.take()].into_iter().flatten() {
+        let (module, previous_module) = (row.module, row.previous_module.take());
+        self.lifecycle.modules.retain_module(module);
+        self.report_early_exit(component, module);
+        for module in previous_module.into_iter().chain([module]) {
             self.adjust_module_use(module, -1);
         }
         self.store.delete(StampsKey(component));

@@ -319,3 +319,117 @@ fn child_cannot_guess_a_name_for_the_reference_that_it_was_placed_near() {
         assert_eq!(factory.client.call_method::<u64>(victim, "add", 0), u64::from(is_argument));
     }
 }
+
+const SHORT_LIFETIME_US: Option<u64> = Some(20_000);
+
+impl Factory {
+    /// Spawns 100 children after the kernel has learnt their lifetime. Returns how many each shard gets.
+    fn measure_placement(&mut self, child: &Child) -> Vec<usize> {
+        self.spawn_steadily(SECOND, 1, child);
+        let previous_counts = self.count_children();
+        assert_eq!(self.spawn_steadily(SECOND, 1, child), 0);
+        self.count_children()
+            .into_iter()
+            .zip(previous_counts)
+            .map(|(count, previous)| count - previous)
+            .collect()
+    }
+}
+
+#[test]
+fn short_lived_child_starts_in_the_shard_with_most_of_its_parties() {
+    // The shards of its arguments, the dedicated shard, and the expected one. The spawner is in shard 1.
+    let shapes: [(&[u32], u32, usize); 7] = [
+        (&[], 0, 1),
+        (&[1, 3], 0, 1),
+        (&[2, 3], 0, 1),
+        (&[3, 3], 0, 3),
+        (&[2, 4, 4], 0, 4),
+        (&[2, 3], 1, 2),
+        (&[4, 4, 3], 4, 1),
+    ];
+    for (party_shards, dedicated_shard, expected_shard) in shapes {
+        let mut factory = Factory::new(4);
+        let parties =
+            party_shards.iter().map(|shard| factory.client.spawn_service(*shard).root).collect();
+        factory
+            .client
+            .get_shard(1)
+            .kernel
+            .set_shards((1..=4).map(|shard| (ShardId(shard), shard == dedicated_shard)));
+        let counts = factory.measure_placement(&Child {
+            lifetime_us: SHORT_LIFETIME_US,
+            parties,
+            number: 0,
+        });
+        assert_eq!(
+            counts[expected_shard - 1],
+            100,
+            "party_shards={party_shards:?} counts={counts:?}"
+        );
+    }
+}
+
+#[test]
+fn short_lived_child_avoids_a_party_that_is_busy_or_unavailable() {
+    for is_busy in [true, false] {
+        let mut factory = Factory::new(4);
+        let party = factory.client.spawn_service(3).root;
+        let child =
+            Child { lifetime_us: SHORT_LIFETIME_US, parties: vec![party, party], number: 0 };
+        assert_eq!(factory.measure_placement(&child), [0, 0, 100, 0]);
+        if is_busy {
+            factory.client.get_shard(3).slice_budget.foreground = Duration::from_nanos(1);
+            factory.client.call_method::<()>(party, "flood", (party, 4000));
+        } else {
+            factory.isolate_shard(3);
+        }
+        assert_eq!(factory.measure_placement(&child), [100, 0, 0, 0], "is_busy={is_busy}");
+    }
+}
+
+#[test]
+fn long_lived_children_spread_although_they_all_reference_their_hub() {
+    let mut factory = Factory::new(8);
+    let account = Child { parties: vec![factory.root], ..Child::default() };
+    let (account_module, contract) =
+        (factory.child_module, Child { lifetime_us: SHORT_LIFETIME_US, ..account.clone() });
+    factory.register_child_module();
+    let contract_module = factory.child_module;
+    factory.spawn_steadily(SECOND, 1, &contract);
+    // With one counter of turns, every account would get the same shard.
+    for _ in 0..200 {
+        factory.child_module = contract_module;
+        factory.spawn_steadily(Duration::from_millis(1), 7, &contract);
+        factory.child_module = account_module;
+        factory.spawn_children(1, &account, Placement::Any);
+    }
+    factory.spawn_steadily(SECOND, 58, &account);
+    assert_eq!(factory.count_children(), [750; 8]);
+}
+
+#[test]
+fn children_spread_unless_nearly_all_of_their_module_exit_early() {
+    let short_lived = Child { lifetime_us: SHORT_LIFETIME_US, ..Child::default() };
+    let mut factory = Factory::new(4);
+    factory.spawn_steadily(SECOND, 20, &short_lived);
+    let previous_count = factory.count_shard_children(1);
+    factory.spawn_steadily(SECOND, 20, &Child::default());
+    assert!(factory.count_shard_children(1) - previous_count <= 2000 / 4 + 256);
+
+    let mut factory = Factory::new(4);
+    factory.spawn_steadily(
+        12 * SECOND,
+        1,
+        &Child { lifetime_us: Some(10_500_000), ..Child::default() },
+    );
+    assert_eq!(factory.count_children(), [300; 4]);
+
+    let mut factory = Factory::new(4);
+    for _ in 0..100 {
+        factory.spawn_steadily(Duration::from_millis(1), 4, &short_lived);
+        factory.spawn_children(4, &Child::default(), Placement::Any);
+    }
+    let counts = factory.count_children();
+    assert!(counts[0] < 220, "counts={counts:?}");
+}
