@@ -27,6 +27,7 @@ open bugs.
 - [How the client resends and cleans up](design/client-resending.md)
 - [Review of the code's structure](design/code-structure.md)
 - [Separating a component's identity from its location](design/component-location.md)
+- [Listings and rollouts without exit records](design/component-search.md)
 - [What a connection can make a node hold](design/connection-budgets.md)
 - [Five voters for the control group](design/control-voters.md)
 - [The cost of flushes and reference trees at 80 shards](design/cost-of-flushes.md)

@@ -7,6 +7,6 @@ and advised rebuilding `OLD.wasm`. The same command with the old module's hash u
 
 **Cause.** `parse_hash_prefix` calls `input::read_module`, which checks that a module can run. A selector needs only the file's hash.
 
-**Open.** No fix was attempted. `parse_hash_prefix` could hash the file without that check.
+**Fix.** It hashes the file without that check.
 
-**Test.** `known/rollout_from_old_module_is_refused`, an expected failure.
+**Test.** `known/rollout_from_old_module_is_refused`.

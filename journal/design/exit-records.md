@@ -49,5 +49,4 @@ On three real nodes with a quota of 32 MiB, where 0.3 traps after 32,750 exits, 
 
 ## Left open
 
-A spawn with an idempotency key keeps its row in `keyed_spawns`. Listings still read up to 10,000 records in each shard.
-A rollout tells a collected target from a lost one by inspecting it, and no longer sees its traps.
+A spawn with an idempotency key keeps its row in `keyed_spawns`. Listings and rollouts have [their own rows](component-search.md).

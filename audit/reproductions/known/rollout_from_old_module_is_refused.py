@@ -1,8 +1,4 @@
-# test: fail requires=release-0.2
-# known issue: Other defects
-# trigger: `rollout start --from FILE` names a module of the 0.1 or 0.2 SDK, to rebuild the components that are suspended with it
-# effect: The command [refuses the file](journal/bugs/rollout-from-old-module.md), and upgrades nothing.
-# avoid: Pass the module's hash, which `vatwork list` shows.
+# test: pass requires=release-0.2
 """`rollout start --from FILE` must select the components of a module that no longer runs.
 
 The control passes that module's hash.

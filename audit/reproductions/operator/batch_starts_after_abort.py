@@ -1,7 +1,7 @@
 # test: race
 """After `rollout abort` has returned, only a batch that was in flight may complete.
 
-A shard without any target becomes unavailable, so the command waits in a trap check, with every requested upgrade
+A shard whose only target is upgraded becomes unavailable, so the command waits in a trap check, with every requested upgrade
 recorded. The operator aborts the rollout, and the shard returns. The control kills the command before that.
 """
 
@@ -21,6 +21,8 @@ def run_scenario():
     for _ in range(CHILD_COUNT // 500):
         cluster.call_method("hub", "spawn_children", spawner={"$ref": "spawner"}, module=module_hash, count=500)
     assert wait_until(lambda: cluster.get_counters("hub").get("spawned") == CHILD_COUNT, 120)
+    for shard in (2, 3):
+        cluster.query_json("deploy", f"target-{shard}", old_module, "--shard", shard)
     cluster.wait_until_healthy()
     leaders = [shard["leader"] for shard in cluster.get_status()["shards"]]
     unrelated_nodes = set(leaders[2:]) - set(leaders[:2])
@@ -33,6 +35,8 @@ def run_scenario():
     cluster.query_json("rollout", "start", new_module, "--from", old_module, "--dry-run")
     start = cluster.start_command("rollout", "start", new_module, "--from", old_module, "--canary", 0)
     assert "Started rollout 1" in start.stderr.readline()
+    # The first batch has a target of each shard.
+    assert wait_until(lambda: count_upgrades() > 0, 60)
     cluster.signal_nodes(unrelated_nodes, signal.SIGSTOP)
     previous_count, recorded_count = None, count_upgrades()
     while recorded_count != previous_count:

@@ -1,10 +1,5 @@
 # test: race
-# test: fail --failover
-# known issue: Other defects
-# trigger: A canary exits in its only delivery, and its shard's leader changes before the rollout's next sample, about
-#   0.5 s later
-# effect: The rollout [halts as idle](journal/bugs/exiting-canary-reads-as-idle.md).
-# avoid: Use several canaries, or run `rollout resume --force`.
+# test: race --failover
 """A rollout halts for idle canaries only if none of them had a delivery to the new version during the soak.
 
 The only canary handles one call in the soak and exits in it, as an escrow does when it settles. In the control it stays live.

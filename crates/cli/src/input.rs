@@ -23,6 +23,11 @@ pub fn read_module(path: &Path) -> Result<(Vec<u8>, Manifest)> {
     Ok((wasm, manifest))
 }
 
+/// The file need not hold a module that can run.
+pub fn hash_module_file(path: &Path) -> Result<vatwork_abi::ModuleHash> {
+    Ok(vatwork_types::hash_module(&read_file(path, MAX_MODULE_BYTES)?))
+}
+
 /// `wasm` is from `path`.
 pub fn validate_module(wasm: &[u8], path: &Path) -> Result<Manifest> {
     let manifest = vatwork_engine::describe_module(wasm)

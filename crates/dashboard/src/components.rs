@@ -1,30 +1,95 @@
-//! Searches a cached list of all components, and describes single ones.
+//! Searches the live components and those with dead letters, and describes single ones.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::VecDeque,
+    pin::pin,
+    sync::{Arc, Mutex},
+};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 use vatwork_client::{Result, collect_pages};
 use vatwork_types::{
     ComponentId, ShardId,
-    inspect::{ComponentStatus, ComponentSummary, LogRecord},
+    inspect::{ComponentFilter, ComponentStatus, ComponentSummary, ExitFilter, LogRecord},
 };
 
-use crate::observer::{Observer, apply_timeout, scan_names};
+use crate::{
+    cache::Cache,
+    observer::{Observer, apply_timeout, scan_names},
+};
 
 const SCAN_CONCURRENCY: usize = 16;
 const MAX_RESULT_COUNT: usize = 100;
+/// A scan with at most this many matches keeps them all, so narrowing its search or changing the order needs no other.
+const MAX_KEPT_MATCH_COUNT: usize = 10_000;
+const MAX_CACHED_SCAN_COUNT: usize = 4;
 /// Rows of each list in a component's description.
 const MAX_DETAIL_COUNT: usize = 50;
 /// Ends the scan of a log that grows while it is read.
 const MAX_LOG_SCAN_COUNT: usize = 1024;
 
-pub struct ComponentIndex {
+/// The latest searches that needed a scan, oldest first.
+#[derive(Default)]
+pub struct ComponentScans(Mutex<VecDeque<(SearchParameters, Arc<Cache<Scan>>)>>);
+
+impl ComponentScans {
+    /// Returns the cache that answers `search`, with the search that fills it.
+    fn select_cache(&self, search: &SearchParameters) -> (SearchParameters, Arc<Cache<Scan>>) {
+        let mut caches = self.0.lock().expect("no holder panics");
+        let index = caches.iter().position(|(cached, cache)| {
+            cached == search
+                || (search.query.contains(&cached.query)
+                    && cache.get_value().is_some_and(|scan| scan.has_all_matches()))
+        });
+        let entry = index.and_then(|index| caches.remove(index));
+        let entry = entry.unwrap_or_else(|| (search.clone(), Arc::new(Cache::new())));
+        if caches.len() == MAX_CACHED_SCAN_COUNT {
+            caches.pop_front();
+        }
+        caches.push_back(entry.clone());
+        entry
+    }
+}
+
+struct Scan {
+    /// All matches, or at least the first [`MAX_RESULT_COUNT`] in the search's order.
     rows: Vec<ComponentRow>,
+    match_count: usize,
+    total_count: usize,
     unavailable_shards: Vec<ShardId>,
-    scan_time: Instant,
+    start_time: Instant,
+}
+
+impl Scan {
+    fn new() -> Self {
+        let (rows, match_count, total_count, unavailable_shards) = Default::default();
+        Self { rows, match_count, total_count, unavailable_shards, start_time: Instant::now() }
+    }
+
+    fn has_all_matches(&self) -> bool {
+        self.rows.len() == self.match_count
+    }
+
+    fn add_row(&mut self, search: &SearchParameters, row: ComponentRow) {
+        self.total_count += 1;
+        if !search.matches(&row) {
+            return;
+        }
+        let max_row_count =
+            if self.has_all_matches() { MAX_KEPT_MATCH_COUNT } else { 2 * MAX_RESULT_COUNT };
+        self.match_count += 1;
+        self.rows.push(row);
+        if self.rows.len() > max_row_count {
+            self.rows
+                .sort_by(|left, right| search.get_sort_key(left).cmp(&search.get_sort_key(right)));
+            self.rows.truncate(MAX_RESULT_COUNT);
+            self.rows.shrink_to(2 * MAX_RESULT_COUNT + 1);
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -50,7 +115,7 @@ impl ComponentRow {
     }
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SearchParameters {
     /// Every word must occur in the ID, name, status, module hash or labels, in any case.
@@ -58,7 +123,18 @@ pub struct SearchParameters {
     order: Order,
 }
 
-#[derive(Clone, Copy, Default, Deserialize)]
+impl SearchParameters {
+    /// `query` must be in lower case.
+    fn matches(&self, row: &ComponentRow) -> bool {
+        self.query.split_whitespace().all(|word| row.search_text.contains(word))
+    }
+
+    fn get_sort_key<'a>(&self, row: &'a ComponentRow) -> impl Ord + use<'a> {
+        (Reverse(self.order.get_rank(row)), &row.name, row.summary.component)
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Order {
     /// Named components, then labelled ones, then the rest.
@@ -88,45 +164,60 @@ impl Order {
     }
 }
 
-async fn scan_components(observer: Arc<Observer>) -> (ComponentIndex, usize) {
-    let (operator, scan_time) = (&observer.operator, Instant::now());
+async fn scan_components(observer: Arc<Observer>, search: SearchParameters) -> (Scan, usize) {
+    let (operator, mut scan) = (&observer.operator, Scan::new());
     let names = scan_names(operator).await;
-    let mut unavailable_shards = Vec::from_iter(names.is_err().then_some(ShardId::CONTROL));
-    let names = names.unwrap_or_default();
+    scan.unavailable_shards.extend(names.is_err().then_some(ShardId::CONTROL));
+    let (names, scan) = (names.unwrap_or_default(), Mutex::new(scan));
+    let filter = ComponentFilter { exits: ExitFilter::WithDeadLetters, ..Default::default() };
     let shards: Vec<_> = operator.get_client().get_topology().iter_kernel_shards().collect();
-    let mut lists =
-        stream::iter(shards)
-            .map(|shard| async move {
-                (shard, apply_timeout(operator.list_shard_components(shard)).await)
-            })
-            .buffer_unordered(SCAN_CONCURRENCY);
-    let mut rows = Vec::new();
-    while let Some((shard, list)) = lists.next().await {
-        unavailable_shards.extend(list.is_err().then_some(shard));
-        for summary in list.unwrap_or_default() {
-            rows.push(ComponentRow::new(names.get(&summary.component).cloned(), summary));
+    let (names, search, filter, shared_scan) = (&names, &search, &filter, &scan);
+    let scan_shard = |shard| async move {
+        let mut pages = pin!(operator.search_shard(shard, filter));
+        loop {
+            let page = apply_timeout(pages.try_next()).await;
+            let mut scan = shared_scan.lock().expect("no holder panics");
+            let Ok(Some(page)) = page else {
+                return scan.unavailable_shards.extend(page.is_err().then_some(shard));
+            };
+            for summary in page {
+                scan.add_row(
+                    search,
+                    ComponentRow::new(names.get(&summary.component).cloned(), summary),
+                );
+            }
         }
-    }
-    let row_count = rows.len();
-    (ComponentIndex { rows, unavailable_shards, scan_time }, row_count)
+    };
+    stream::iter(shards).for_each_concurrent(SCAN_CONCURRENCY, scan_shard).await;
+    let scan = scan.into_inner().expect("no holder panics");
+    let row_count = scan.total_count;
+    (scan, row_count)
 }
 
 pub async fn search_components(observer: &Arc<Observer>, search: &SearchParameters) -> Value {
-    let cache = observer.components.refresh_if_stale(scan_components(observer.clone()));
-    let (index, query) = (cache.wait_for_value().await, search.query.to_lowercase());
-    let terms: Vec<_> = query.split_whitespace().collect();
-    let mut matches: Vec<_> = (index.rows.iter())
-        .filter(|row| terms.iter().all(|term| row.search_text.contains(term)))
-        .collect();
-    matches.sort_by_cached_key(|&row| {
-        (Reverse(search.order.get_rank(row)), &row.name, row.summary.component)
-    });
+    let search = SearchParameters { query: search.query.to_lowercase(), order: search.order };
+    let mut selection = observer.components.select_cache(&search);
+    // A refresh can find too many matches for a narrower search.
+    let scan = loop {
+        let (scanned_search, cache) = selection;
+        let is_same_search = scanned_search == search;
+        let scan = cache
+            .refresh_if_stale(scan_components(observer.clone(), scanned_search))
+            .wait_for_value()
+            .await;
+        if is_same_search || scan.has_all_matches() {
+            break scan;
+        }
+        selection = observer.components.select_cache(&search);
+    };
+    let mut matches = Vec::from_iter(scan.rows.iter().filter(|row| search.matches(row)));
+    matches.sort_by_cached_key(|row| search.get_sort_key(row));
     json!({
-        "total_count": index.rows.len(),
-        "match_count": matches.len(),
+        "total_count": scan.total_count,
+        "match_count": if scan.has_all_matches() { matches.len() } else { scan.match_count },
         "components": matches[..matches.len().min(MAX_RESULT_COUNT)],
-        "unavailable_shards": index.unavailable_shards,
-        "age_ms": index.scan_time.elapsed().as_millis(),
+        "unavailable_shards": scan.unavailable_shards,
+        "age_ms": scan.start_time.elapsed().as_millis(),
     })
 }
 
@@ -151,4 +242,56 @@ pub async fn describe_component(observer: &Observer, component: ComponentId) -> 
         "dead_letters": dead_letters,
         "watchers": watchers,
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_row(counter: u64) -> ComponentRow {
+        let summary = json!({
+            "component": format!("c1.1.{counter}"), "module": "0".repeat(64), "incarnation": 1, "status": "running",
+            "labels": {"parity": if counter.is_multiple_of(2) { "even" } else { "odd" }}, "queued_event_count": counter * 7919 % 30_011,
+            "trap_count": 0, "incarnation_trap_count": 0, "dead_letter_count": 0, "pending_rejection_count": 0,
+            "pending_cleanup_count": 0,
+        });
+        ComponentRow::new(None, serde_json::from_value(summary).unwrap())
+    }
+
+    #[test]
+    fn scan_with_many_matches_keeps_only_the_first_ones() {
+        let (search, mut scan) =
+            (SearchParameters { query: "even".into(), order: Order::Queue }, Scan::new());
+        (0..30_000).for_each(|counter| scan.add_row(&search, create_row(counter)));
+        assert_eq!(
+            (scan.total_count, scan.match_count, scan.has_all_matches()),
+            (30_000, 15_000, false)
+        );
+        assert!(scan.rows.capacity() < 3 * MAX_RESULT_COUNT);
+        let list_longest_queues = |rows: &[ComponentRow]| {
+            let mut lengths =
+                Vec::from_iter(rows.iter().map(|row| Reverse(row.summary.queued_event_count)));
+            lengths.sort_unstable();
+            lengths[..MAX_RESULT_COUNT].to_vec()
+        };
+        let all_matches = Vec::from_iter((0..30_000).step_by(2).map(create_row));
+        assert_eq!(list_longest_queues(&scan.rows), list_longest_queues(&all_matches));
+    }
+
+    #[tokio::test]
+    async fn narrower_search_reuses_only_a_scan_that_has_all_of_its_matches() {
+        for (row_count, is_reused) in [(10, true), (MAX_KEPT_MATCH_COUNT as u64 + 1, false)] {
+            let (scans, search, mut scan) =
+                (ComponentScans::default(), SearchParameters::default(), Scan::new());
+            (0..row_count).for_each(|counter| scan.add_row(&search, create_row(counter)));
+            scans
+                .select_cache(&search)
+                .1
+                .refresh_if_stale(async { (scan, 0) })
+                .wait_for_value()
+                .await;
+            let narrower = SearchParameters { query: "odd".into(), order: Order::Load };
+            assert_eq!(scans.select_cache(&narrower).0 == search, is_reused);
+        }
+    }
 }

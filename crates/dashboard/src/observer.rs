@@ -16,7 +16,7 @@ use tokio::{
 use vatwork_client::{Client, ClientConfig, Error, Operator, Result};
 use vatwork_types::ComponentId;
 
-use crate::{cache::Cache, components::ComponentIndex, overview::Sampler};
+use crate::{cache::Cache, components::ComponentScans, overview::Sampler};
 
 /// The observer, its thread and its connections end this long after the last request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
@@ -30,7 +30,7 @@ pub struct Observer {
     pub runtime: Handle,
     /// Restarts the idle timeout.
     pub request_signal: Notify,
-    pub components: Cache<ComponentIndex>,
+    pub components: ComponentScans,
     pub names: Cache<Names>,
     overview: watch::Sender<Option<Result<Bytes>>>,
 }
@@ -55,7 +55,7 @@ impl Observer {
                 operator: Operator::new(&client),
                 runtime: Handle::current(),
                 request_signal: Notify::new(),
-                components: Cache::new(),
+                components: ComponentScans::default(),
                 names: Cache::new(),
                 overview: watch::Sender::default(),
             })

@@ -88,6 +88,8 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
         "exit_collection" => *row_count > shard_count,
         "exit_queue" | "parked_exits" => *row_count > count,
         "exit_bits" => false,
+        // One for each target of a rollout, as in the control group.
+        "rollout_exits" => false,
         "tree_members" => *row_count > trees.child_count,
         "tree_usage" => *row_count > shard_count * trees.parent_count,
         // An open bug: see `journal/bugs/terminated-tree-records.md`.

@@ -1,6 +1,6 @@
 //! Read-only questions that operators ask one shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, LogLevel, Manifest, ModuleHash, Value};
@@ -13,6 +13,7 @@ use crate::{ComponentId, SessionId, TokenId, TraceId, overload::Cause};
 #[serde(rename_all = "snake_case")]
 pub enum Query {
     Statistics,
+    /// Includes every exit record.
     Components {
         after: Option<ComponentId>,
         limit: u32,
@@ -82,6 +83,15 @@ pub enum Query {
         component: ComponentId,
         after: Option<crate::keys::KeyHash>,
     },
+    /// Examines a bounded number of components, so a page can be empty. Start with an empty `cursor`.
+    ComponentSearch {
+        filter: ComponentFilter,
+        cursor: Vec<u8>,
+    },
+    /// One incarnation of each component, for at most [`MAX_TARGET_QUERY_LENGTH`] of them.
+    TargetStates {
+        targets: Vec<(ComponentId, Incarnation)>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +112,58 @@ pub enum Report {
     KeyStatus(KeyStatus),
     IsAllocated(bool),
     UsedKeys(crate::keys::KeyPage),
+    ComponentSearch(ComponentPage),
+    /// `None` for a component that was lost with its shard.
+    TargetStates(Vec<Option<TargetState>>),
+}
+
+pub const MAX_TARGET_QUERY_LENGTH: usize = 128;
+
+/// A component must meet every condition.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ComponentFilter {
+    pub exits: ExitFilter,
+    pub labels: BTreeSet<(String, String)>,
+    /// The first hexadecimal digits of its module's hash, in lower case.
+    pub module_prefix: String,
+    /// It is this component, or descends from it.
+    pub tree: Option<ComponentId>,
+    /// It is suspended, has queued events or dead letters, or has trapped since its last upgrade.
+    pub has_problem: bool,
+}
+
+/// Which terminated components a search includes. It reads the exit records of no others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ExitFilter {
+    #[default]
+    None,
+    WithDeadLetters,
+    All,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComponentPage {
+    /// A component that terminates during a search can occur on two pages.
+    pub components: Vec<ComponentSummary>,
+    /// `None` on the last page.
+    pub cursor: Option<Vec<u8>>,
+}
+
+/// What a rollout needs to know of a component. If a rollout has upgraded it, this outlasts its exit record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TargetState {
+    pub incarnation: Incarnation,
+    pub module: ModuleHash,
+    pub is_live: bool,
+    pub has_queued_events: bool,
+    /// Whether `incarnation` has had a delivery. A new leader knows that only of a terminated component.
+    pub has_delivery: bool,
+    /// The record that started the queried incarnation, if the history has it.
+    pub start: Option<UpgradeRecord>,
+    /// The traps of the queried incarnation, even if it has ended.
+    pub trap_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

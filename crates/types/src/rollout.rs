@@ -3,10 +3,12 @@
 //! Clients perform the upgrades, one batch at a time. Each target names the incarnation that it
 //! replaces, so any number of clients can repeat a batch and no component is upgraded twice.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, ModuleHash, Value};
 
-use crate::{ComponentId, RolloutId};
+use crate::{ComponentId, RolloutId, ShardId, inspect::ComponentFilter};
 
 /// Most targets or outcomes in one request, and so the highest concurrency.
 pub const MAX_BATCH_SIZE: u32 = 256;
@@ -14,6 +16,9 @@ pub const MAX_BATCH_SIZE: u32 = 256;
 pub const MAX_ROLLOUT_TEXT_BYTES: usize = 1024;
 /// Largest encoded start arguments, references included.
 pub const MAX_ROLLOUT_ARGUMENT_BYTES: usize = 4096;
+
+/// The start of the key of a rollout's upgrades.
+pub const UPGRADE_KEY_PREFIX: &str = "rollout ";
 
 /// Each variant returns [`RolloutResponse::Rollout`], as of after the request, unless it says otherwise.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +28,8 @@ pub enum RolloutRequest {
     Create {
         key: String,
         plan: RolloutPlan,
+        #[serde(default)]
+        pending_search: Option<Box<PendingSearch>>,
     },
     /// Appends targets. The rollout starts running once it has `plan.target_count`.
     AddTargets {
@@ -54,6 +61,24 @@ pub enum RolloutRequest {
         rollout: RolloutId,
         first_index: u32,
     },
+    /// Appends targets from one `shard` of the pending search. Has no effect unless `first_index` is the next one.
+    AddFoundTargets {
+        rollout: RolloutId,
+        shard: ShardId,
+        first_index: u32,
+        targets: Vec<Target>,
+        /// `shard` has no further target.
+        is_last: bool,
+    },
+}
+
+/// The shards that did not answer when a rollout was planned. It cannot complete before they are searched.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingSearch {
+    pub shards: BTreeSet<ShardId>,
+    pub filter: ComponentFilter,
+    /// The module to upgrade to.
+    pub module: ModuleHash,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +93,7 @@ pub enum RolloutResponse {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RolloutPlan {
     pub description: String,
+    /// Only [`RolloutRequest::AddFoundTargets`] raises it.
     pub target_count: u32,
     /// Passed to each `start`. The slots are the command line's `$ref` texts.
     pub arguments: Value<String>,
@@ -159,9 +185,11 @@ pub struct Rollout {
     pub creation_unix_time_us: u64,
     pub plan: RolloutPlan,
     pub state: RolloutState,
-    /// Counts the changes of `state`.
+    /// Counts the changes of `state` and of `pending_search`.
     pub revision: u64,
     pub progress: RolloutProgress,
+    #[serde(default)]
+    pub pending_search: Option<Box<PendingSearch>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,7 +208,7 @@ pub struct RolloutProgress {
 impl Rollout {
     /// The key of this rollout's upgrades. A forced recovery of the control group can reuse an ID.
     pub fn get_upgrade_key(&self) -> String {
-        format!("rollout {} created {}", self.id, self.creation_unix_time_us)
+        format!("{UPGRADE_KEY_PREFIX}{} created {}", self.id, self.creation_unix_time_us)
     }
 
     /// Whether a client may have requested the upgrade of the target at `index`, with a result that

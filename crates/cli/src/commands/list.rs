@@ -4,7 +4,9 @@ use std::cmp::Reverse;
 
 use anyhow::Result;
 use serde::Serialize;
-use vatwork_types::inspect::{ComponentActivity, ComponentStatus, ComponentSummary};
+use vatwork_types::inspect::{
+    ComponentActivity, ComponentFilter, ComponentStatus, ComponentSummary, ExitFilter,
+};
 
 use crate::{
     connection::{ConnectionOptions, resolve_component},
@@ -44,39 +46,31 @@ struct ComponentRow {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     arguments.connection.run_command(async |operator| {
-        let (mut names, mut summaries) =
-            tokio::try_join!(operator.list_names_by_component(), operator.list_components())?;
-        if let Some(name) = &arguments.tree {
-            let tree = resolve_component(operator, name).await?;
-            summaries
-                .retain(|summary| summary.component == tree || summary.ancestors.contains(&tree));
-        }
+        let Arguments { ref labels, problems: has_problem, all, .. } = arguments;
+        let tree = match &arguments.tree {
+            Some(name) => Some(resolve_component(operator, name).await?),
+            None => None,
+        };
+        let exits = match (all, has_problem) {
+            (true, _) => ExitFilter::All,
+            (false, true) => ExitFilter::WithDeadLetters,
+            (false, false) => ExitFilter::None,
+        };
+        let labels = labels.iter().cloned().collect();
+        let filter = ComponentFilter { exits, labels, tree, has_problem, ..Default::default() };
+        let (mut names, mut summaries) = tokio::try_join!(
+            operator.list_names_by_component(),
+            operator.find_components(&filter)
+        )?;
         if arguments.busiest {
             summaries.sort_by_key(|summary| Reverse(summary.activity.recent_cpu_us_per_s));
         }
         let rows: Vec<_> = summaries
             .into_iter()
-            .filter(|summary| arguments.is_selected(summary))
             .map(|summary| ComponentRow { name: names.remove(&summary.component), summary })
             .collect();
         arguments.output.print_report(&rows, |text| describe_components(text, &rows))
     })
-}
-
-impl Arguments {
-    fn is_selected(&self, summary: &ComponentSummary) -> bool {
-        (self.all
-            || (self.problems && summary.dead_letter_count > 0)
-            || !matches!(summary.status, ComponentStatus::Terminated { .. }))
-            && (!self.problems || has_problem(summary))
-            && self.labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
-    }
-}
-
-fn has_problem(summary: &ComponentSummary) -> bool {
-    let counts =
-        [summary.queued_event_count, summary.dead_letter_count, summary.incarnation_trap_count];
-    matches!(summary.status, ComponentStatus::Suspended { .. }) || counts != [0; 3]
 }
 
 fn describe_components(text: &mut Text, rows: &[ComponentRow]) {

@@ -279,3 +279,42 @@ async fn unrecorded_upgrade_of_a_terminated_target_is_not_skipped() {
     cluster.run("rollout resume 1 --force");
     assert_eq!(get_first_rollout(&cluster)["progress"]["upgraded_count"], 2);
 }
+
+#[test]
+fn unavailable_shard_delays_only_its_own_targets_and_the_completion() {
+    let cluster = TestCluster::start_with(3, |options| {
+        (options.shard_count, options.replica_count) = (Some(3), Some(1))
+    });
+    let status = cluster.run_json("cluster status");
+    let get_leader = |shard: usize| status["shards"][shard]["leader"].as_u64().unwrap();
+    let lost_shard = (1..=3).find(|shard| get_leader(*shard) != get_leader(0)).unwrap();
+    let available_shard =
+        (1..=3).find(|shard| get_leader(*shard) != get_leader(lost_shard)).unwrap();
+    for (name, shard) in [("first", available_shard), ("second", lost_shard), ("newer", lost_shard)]
+    {
+        cluster.run(&format!(
+            "deploy {name} counter_v1.wasm --label tier=a --label name={name} --shard {shard}"
+        ));
+    }
+    cluster.run("upload counter_v2.wasm");
+    let node = vatwork_client::types::NodeId(get_leader(lost_shard).try_into().unwrap());
+    cluster.nodes.kill_node(node).unwrap();
+    let command = BackgroundCommand::start(
+        &cluster,
+        "rollout start counter_v2.wasm --label tier=a --soak 0s",
+    );
+    wait_for_upgrades(&cluster, 1);
+    drop(command);
+    cluster.assert_failure("rollout resume 1 --timeout 5", "interrupted");
+    assert_contains(
+        &cluster.run("rollout status 1"),
+        &format!("shards=[{lost_shard}] did not answer"),
+    );
+    assert_eq!(get_first_rollout(&cluster)["state"], "running");
+
+    cluster.nodes.start_node(node).unwrap();
+    cluster.run("upgrade newer counter_v1.wasm");
+    let progress = &cluster.run_json("rollout resume 1")["rollout"]["progress"];
+    assert_eq!([&progress["upgraded_count"], &progress["skipped_count"]], [2, 1]);
+    assert_eq!(count_incarnations(&cluster), [(2, 3)]);
+}

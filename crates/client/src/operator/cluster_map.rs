@@ -42,7 +42,7 @@ impl Operator {
         }
     }
 
-    pub(super) async fn list_kernel_shards(&self) -> Result<Vec<ShardId>> {
+    pub async fn list_kernel_shards(&self) -> Result<Vec<ShardId>> {
         let shards = self.get_cluster_map().await?.shards.into_keys();
         Ok(shards.filter(|&shard| shard != ShardId::CONTROL).collect())
     }

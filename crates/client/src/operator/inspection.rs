@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::try_join_all;
+use futures::{Stream, TryStreamExt, future::try_join_all, stream};
 use vatwork_abi::{Incarnation, LocalName};
 use vatwork_api::ClientRequest;
 use vatwork_types::{
     ComponentId, ShardId, TraceId,
     inspect::{
-        ComponentDetails, ComponentSummary, DeadLetter, DeadLetterDetails, DecidedPromise,
-        LogRecord, Query, Report, ShardStatistics, TraceEvent, UpgradeProgress, WatcherSummary,
+        ComponentDetails, ComponentFilter, ComponentSummary, DeadLetter, DeadLetterDetails,
+        DecidedPromise, ExitFilter, LogRecord, Query, Report, ShardStatistics, TraceEvent,
+        UpgradeProgress, WatcherSummary,
     },
     request::{RequestBody, Response, ShardRequest},
 };
@@ -40,23 +41,41 @@ impl Operator {
         }
     }
 
+    /// Includes every exit record, of which a shard can have 10,000. [`Self::find_components`] can skip them.
     pub async fn list_components(&self) -> Result<Vec<ComponentSummary>> {
-        let shards = self.list_kernel_shards().await?;
-        let lists = shards.into_iter().map(|shard| self.list_shard_components(shard));
-        Ok(try_join_all(lists).await?.concat())
+        self.find_components(&ComponentFilter { exits: ExitFilter::All, ..Default::default() })
+            .await
     }
 
-    pub async fn list_shard_components(&self, shard: ShardId) -> Result<Vec<ComponentSummary>> {
-        collect_pages(usize::MAX, |last: Option<&ComponentSummary>| {
-            let after = last.map(|summary| summary.component);
-            async move {
-                match self.inspect(shard, Query::Components { after, limit: PAGE_LIMIT }).await? {
-                    Report::Components(page) => Ok(page),
-                    report => Err(Error::from_unexpected_response(report)),
-                }
+    /// Returns them in the order of their IDs.
+    pub async fn find_components(&self, filter: &ComponentFilter) -> Result<Vec<ComponentSummary>> {
+        let lists = self.list_kernel_shards().await?.into_iter().map(|shard| async move {
+            let pages = self.search_shard(shard, filter);
+            let add_page = |mut summaries: BTreeMap<_, _>, page: Vec<ComponentSummary>| {
+                summaries.extend(page.into_iter().map(|summary| (summary.component, summary)));
+                std::future::ready(Ok(summaries))
+            };
+            pages.try_fold(BTreeMap::new(), add_page).await
+        });
+        Ok(try_join_all(lists).await?.into_iter().flat_map(BTreeMap::into_values).collect())
+    }
+
+    /// Yields the pages of a search, some of which may be empty.
+    pub fn search_shard<'a>(
+        &'a self,
+        shard: ShardId,
+        filter: &'a ComponentFilter,
+    ) -> impl Stream<Item = Result<Vec<ComponentSummary>>> + Send + 'a {
+        stream::try_unfold(Some(Vec::new()), move |cursor| async move {
+            let Some(cursor) = cursor else { return Ok(None) };
+            match self
+                .inspect(shard, Query::ComponentSearch { filter: filter.clone(), cursor })
+                .await?
+            {
+                Report::ComponentSearch(page) => Ok(Some((page.components, page.cursor))),
+                report => Err(Error::from_unexpected_response(report)),
             }
         })
-        .await
     }
 
     /// Returns one page of the component's log, oldest first.

@@ -1,13 +1,13 @@
 //! Stores rollouts and decides their states. Every request is validated before its first write.
 
 use vatwork_types::{
-    RolloutId,
+    RolloutId, ShardId,
     abi::limits::MAX_IDENTIFIER_BYTES,
     request::RequestError,
     rollout::{
-        MAX_BATCH_SIZE, MAX_ROLLOUT_ARGUMENT_BYTES, MAX_ROLLOUT_TEXT_BYTES, Rollout, RolloutPlan,
-        RolloutProgress, RolloutRequest, RolloutResponse, RolloutState, Target, TargetOutcome,
-        TargetStatus, Transition,
+        MAX_BATCH_SIZE, MAX_ROLLOUT_ARGUMENT_BYTES, MAX_ROLLOUT_TEXT_BYTES, PendingSearch, Rollout,
+        RolloutPlan, RolloutProgress, RolloutRequest, RolloutResponse, RolloutState, Target,
+        TargetOutcome, TargetStatus, Transition,
     },
 };
 
@@ -15,6 +15,7 @@ use super::{Controller, RequestContext, check_length};
 use crate::schema::Table;
 
 const ROLLOUT_PAGE_SIZE: usize = 32;
+const MAX_SEARCH_BYTES: usize = 64 << 10;
 
 impl Controller {
     pub(super) fn execute_rollout_request(
@@ -30,7 +31,18 @@ impl Controller {
             RolloutRequest::ListTargets { rollout, first_index } => {
                 return Ok(self.list_targets(&self.get_rollout(rollout)?, first_index));
             }
-            RolloutRequest::Create { key, plan } => self.create_rollout(context, &key, plan)?,
+            RolloutRequest::Create { key, plan, pending_search } => {
+                self.create_rollout(context, &key, plan, pending_search)?
+            }
+            RolloutRequest::AddFoundTargets { rollout, shard, first_index, targets, is_last } => {
+                self.add_found_targets(
+                    self.get_rollout(rollout)?,
+                    shard,
+                    first_index,
+                    targets,
+                    is_last,
+                )?
+            }
             RolloutRequest::AddTargets { rollout, first_index, targets } => {
                 self.add_targets(self.get_rollout(rollout)?, first_index, targets)?
             }
@@ -82,9 +94,11 @@ impl Controller {
         context: RequestContext,
         key: &str,
         plan: RolloutPlan,
+        pending_search: Option<Box<PendingSearch>>,
     ) -> Result<Rollout, RequestError> {
         check_length("key", key, MAX_IDENTIFIER_BYTES)?;
         check_plan(&plan)?;
+        pending_search.as_deref().map_or(Ok(()), check_search)?;
         if let Some(id) = Table::RolloutKeys.get_row(&self.state, key.as_bytes()) {
             return self.get_rollout(id);
         }
@@ -99,7 +113,15 @@ impl Controller {
         let progress =
             RolloutProgress { is_soak_complete: plan.canary_count == 0, ..Default::default() };
         let (creation_unix_time_us, state) = (context.now.unix_us, RolloutState::Planning);
-        Ok(Rollout { id, creation_unix_time_us, plan, state, revision: 0, progress })
+        Ok(Rollout {
+            id,
+            creation_unix_time_us,
+            plan,
+            state,
+            revision: 0,
+            progress,
+            pending_search,
+        })
     }
 
     fn add_targets(
@@ -121,6 +143,33 @@ impl Controller {
             set_state(&mut rollout, RolloutState::Running);
         }
         Ok(rollout)
+    }
+
+    fn add_found_targets(
+        &mut self,
+        mut rollout: Rollout,
+        shard: ShardId,
+        first_index: u32,
+        targets: Vec<Target>,
+        is_last: bool,
+    ) -> Result<Rollout, RequestError> {
+        check_batch(first_index, targets.len(), rollout.plan.target_count, u32::MAX)?;
+        let is_next =
+            rollout.state == RolloutState::Running && first_index == rollout.plan.target_count;
+        let Some(search) = rollout
+            .pending_search
+            .as_mut()
+            .filter(|search| is_next && search.shards.contains(&shard))
+        else {
+            return Ok(rollout);
+        };
+        if is_last {
+            search.shards.remove(&shard);
+        }
+        rollout.pending_search.take_if(|search| search.shards.is_empty());
+        rollout.plan.target_count += targets.len() as u32;
+        rollout.revision += 1;
+        self.add_targets(rollout, first_index, targets)
     }
 
     /// Accepted in every state, since a batch can be in flight when another client changes the state.
@@ -191,7 +240,7 @@ impl Controller {
                 rollout.progress.is_soak_complete = true;
                 (Running, format!("end_soak rollout={id}"))
             }
-            (Running, Transition::Complete) if is_processed => {
+            (Running, Transition::Complete) if is_processed && rollout.pending_search.is_none() => {
                 (Completed, format!("complete rollout={id}"))
             }
             (Running | Soaking, Transition::Halt { reason }) => {
@@ -253,6 +302,18 @@ fn check_plan(plan: &RolloutPlan) -> Result<(), RequestError> {
         return Ok(());
     };
     Err(RequestError::Invalid { message })
+}
+
+fn check_search(search: &PendingSearch) -> Result<(), RequestError> {
+    let byte_count = postcard::to_stdvec(search).expect("a search is serializable").len();
+    if search.shards.is_empty() || byte_count > MAX_SEARCH_BYTES {
+        let message = format!(
+            "pending_search has shard_count={} and byte_count={byte_count}, expected a shard and at most {MAX_SEARCH_BYTES} bytes",
+            search.shards.len()
+        );
+        return Err(RequestError::Invalid { message });
+    }
+    Ok(())
 }
 
 /// Checks that a batch leaves no gap after `next_index` and ends at or before `end_index`.

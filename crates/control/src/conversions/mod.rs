@@ -28,14 +28,15 @@ const CONVERSIONS: &[Conversion] = &[
         Table::AuditRecords as u8,
         name_history::convert_audit_record,
     ),
-    Conversion::from_values(FormatVersion::V3, Table::Rollouts as u8, append_accepted_loss_count),
+    Conversion::from_values(FormatVersion::V3, Table::Rollouts as u8, append_zero_byte),
+    Conversion::from_values(FormatVersion::V4, Table::Rollouts as u8, append_zero_byte),
     Conversion::from_values(FormatVersion::V4, Table::MapElements as u8, raise_cluster_version),
     // The schema version has one row, so this runs once.
     Conversion::from_rows(FormatVersion::V4, Table::SchemaVersion as u8, drain_fenced_nodes),
 ];
 
-/// The field is the last of the row, and postcard encodes 0 as one byte.
-fn append_accepted_loss_count(value: &[u8]) -> Vec<u8> {
+/// Adds a last field that is 0 or `None`: a rollout's `accepted_loss_count` in version 3, and its `pending_search` in 4.
+fn append_zero_byte(value: &[u8]) -> Vec<u8> {
     [value, &[0]].concat()
 }
 

@@ -1,12 +1,12 @@
 //! The stored state of rollouts, under repeated, late and invalid requests.
 
 use vatwork_types::{
-    RolloutId,
+    RolloutId, ShardId,
     abi::{ModuleHash, Value},
     control::{ControlRequest, ControlResponse},
     request::Response,
     rollout::{
-        Rollout, RolloutPlan, RolloutRequest, RolloutResponse, RolloutState, Target,
+        PendingSearch, Rollout, RolloutPlan, RolloutRequest, RolloutResponse, RolloutState, Target,
         TargetOutcome::{self, Failed, Skipped, Upgraded},
         Transition,
     },
@@ -70,7 +70,8 @@ impl Fixture {
 
 fn start_rollout() -> Fixture {
     let mut fixture = Fixture::new(create_bootstrap(1..=3, 3));
-    let request = RolloutRequest::Create { key: "key".into(), plan: create_plan() };
+    let request =
+        RolloutRequest::Create { key: "key".into(), plan: create_plan(), pending_search: None };
     assert_eq!(fixture.request_rollout(request).unwrap().id, ROLLOUT);
     assert_eq!(fixture.add_targets(0, 4).unwrap().state, RolloutState::Planning);
     assert_eq!(fixture.add_targets(4, 2).unwrap().state, RolloutState::Running);
@@ -153,9 +154,63 @@ fn invalid_requests_are_refused_and_change_nothing() {
         (fixture.record_outcomes(0, vec![Upgraded; 7]), "limit=6"),
         (fixture.record_outcomes(0, vec![Upgraded, long_failure]), "length=2000"),
         (fixture.request_rollout(early_completion), "state=Running"),
-        (fixture.request_rollout(RolloutRequest::Create { key: "k".into(), plan }), "concurrency"),
+        (
+            fixture.request_rollout(RolloutRequest::Create {
+                key: "k".into(),
+                plan,
+                pending_search: None,
+            }),
+            "concurrency",
+        ),
     ] {
         assert!(result.as_ref().is_err_and(|error| error.contains(expected_cause)), "{result:?}");
     }
     assert_eq!(fixture.request_rollout(RolloutRequest::Get { rollout: ROLLOUT }), expected);
+}
+
+#[test]
+fn rollout_completes_only_after_each_silent_shard_is_searched_and_its_targets_are_processed() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=3, 3));
+    let (plan, module) =
+        (RolloutPlan { target_count: 1, canary_count: 0, ..create_plan() }, ModuleHash([1; 32]));
+    let search =
+        PendingSearch { shards: [2, 3].map(ShardId).into(), filter: Default::default(), module };
+    fixture
+        .request_rollout(RolloutRequest::Create {
+            key: "key".into(),
+            plan,
+            pending_search: Some(search.into()),
+        })
+        .unwrap();
+    fixture.add_targets(0, 1).unwrap();
+    let mut rollout = fixture.record_outcomes(0, vec![Upgraded]).unwrap();
+    let target = Target {
+        component: "c2.1.1".parse().unwrap(),
+        previous_incarnation: 1,
+        previous_module: module,
+        module,
+    };
+    // The second request is from a driver that has missed the first.
+    for (shard, first_index, count, is_last, expected_count) in
+        [(2, 1, 2, false, 3), (3, 1, 1, true, 3), (2, 3, 0, true, 3), (3, 3, 1, true, 4)]
+    {
+        let (revision, transition) = (rollout.revision, Transition::Complete);
+        let completion = RolloutRequest::ApplyTransition { rollout: ROLLOUT, revision, transition };
+        assert!(fixture.request_rollout(completion).unwrap_err().contains("Conflict"));
+        let (shard, targets) = (ShardId(shard), vec![target; count]);
+        let request = RolloutRequest::AddFoundTargets {
+            rollout: ROLLOUT,
+            shard,
+            first_index,
+            targets,
+            is_last,
+        };
+        rollout = fixture.request_rollout(request).unwrap();
+        assert_eq!(rollout.plan.target_count, expected_count);
+        rollout = fixture.record_outcomes(0, vec![Upgraded; expected_count as usize]).unwrap();
+    }
+    assert_eq!(
+        fixture.apply_transition(rollout.revision, Transition::Complete).state,
+        RolloutState::Completed
+    );
 }

@@ -1,4 +1,4 @@
-//! Checks that each exit record will be collected, and that a collected one has left no row.
+//! Checks that each exit record will be collected, that a collected one has left no row, and the index of the others.
 
 use std::collections::BTreeSet;
 
@@ -32,8 +32,20 @@ pub(super) fn check_exit_records(
     });
     // Without that row, either nothing has been swept or the scan has yet to begin.
     let collection = read_row(reader, ExitCollectionKey(()));
+    let is_converted = read_row(reader, OrderingSwitchKey(())).is_some();
     visit_rows(reader, |key @ ComponentKey(component), row| {
         check_owner(component, ComponentKey::TAG);
+        let is_live = matches!(row.status, Status::Running | Status::Suspended { .. });
+        let is_unscanned =
+            collection.as_ref().map_or(is_converted, |row| row.unscanned.contains(&key.to_bytes()));
+        if read_row(reader, LiveComponentKey(component)).is_some() != is_live
+            && !(is_live && is_unscanned)
+        {
+            let component = component.to_component(shard);
+            mismatches.push(format!(
+                "table=live_components contradicts is_live={is_live} of component={component}"
+            ));
+        }
         if matches!(row.status, Status::Terminated { .. })
             && !tracked_components.contains(&component)
             && collection.as_ref().is_some_and(|row| !row.unscanned.contains(&key.to_bytes()))
@@ -42,6 +54,7 @@ pub(super) fn check_exit_records(
             mismatches.push(format!("the exit record of component={component} is in no queue"));
         }
     });
+    visit_rows(reader, |key: LiveComponentKey, ()| check_owner(key.0, LiveComponentKey::TAG));
     visit_rows(reader, |key: HistoryKey, _| check_owner(key.0, HistoryKey::TAG));
     visit_rows(reader, |key: TreeMemberKey, _| check_owner(key.0, TreeMemberKey::TAG));
     visit_rows(reader, |key: DeciderKey, _| check_owner(key.0, DeciderKey::TAG));

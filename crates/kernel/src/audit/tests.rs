@@ -35,6 +35,7 @@ impl Rows {
         let mut rows = Self(BTreeMap::new());
         let component = Component::new(Status::Running, ModuleHash([0; 32]), BTreeMap::new());
         rows.put_row(ComponentKey(HOLDER), Component { incarnation: 1, ..component });
+        rows.put_row(LiveComponentKey(HOLDER), ());
         let mut counts = vec![0; targets.len()];
         targets.iter().flatten().for_each(|&target| counts[target] += 1);
         for (serial, targets) in targets.iter().enumerate() {

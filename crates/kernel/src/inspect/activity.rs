@@ -13,6 +13,7 @@ const PERIOD_US: u64 = 5_000_000;
 struct Counters {
     delivery_count: u64,
     failure_count: u64,
+    has_incarnation_delivery: bool,
     cpu_ns: u64,
     period: u64,
     /// The CPU time in `period - 1` and in `period`.
@@ -42,6 +43,7 @@ impl ActivityMeter {
     pub fn record_delivery(&mut self, component: HolderId, is_failure: bool) {
         let counters = self.components.entry(component).or_default();
         counters.delivery_count += 1;
+        counters.has_incarnation_delivery = true;
         counters.failure_count += u64::from(is_failure);
     }
 
@@ -56,7 +58,18 @@ impl ActivityMeter {
         }
     }
 
-    /// The counts last as long as the exit record, so that a rollout sees a canary's last delivery.
+    pub fn record_upgrade(&mut self, component: HolderId) {
+        self.components
+            .entry(component)
+            .and_modify(|counters| counters.has_incarnation_delivery = false);
+    }
+
+    /// Whether the current incarnation of `component` has had a delivery under this leader.
+    pub fn has_incarnation_delivery(&self, component: HolderId) -> bool {
+        self.components.get(&component).is_some_and(|counters| counters.has_incarnation_delivery)
+    }
+
+    /// The counts last as long as the exit record.
     pub fn remove_component(&mut self, component: HolderId) {
         self.components.remove(&component);
     }

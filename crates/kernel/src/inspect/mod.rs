@@ -3,6 +3,8 @@
 pub mod activity;
 mod dead_letter;
 mod queue_heads;
+pub mod rollout_targets;
+mod search;
 mod trace;
 
 pub(crate) use dead_letter::format_slots;
@@ -13,8 +15,9 @@ use vatwork_abi::{Incarnation, LocalName, NameKind};
 use vatwork_types::{
     ComponentId,
     inspect::{
-        AwaitedPromise, ComponentDetails, ComponentStatus, ComponentSummary, DecidedPromise, Query,
-        Report, StorageUsage, TableSizes, TransientHolders, WatcherSummary,
+        AwaitedPromise, ComponentDetails, ComponentStatus, ComponentSummary, DecidedPromise,
+        MAX_TARGET_QUERY_LENGTH, Query, Report, StorageUsage, TableSizes, TransientHolders,
+        WatcherSummary,
     },
     request::{Principal, RequestError},
 };
@@ -27,11 +30,11 @@ use crate::{
         Key, KeyPart, KeyRange,
         rows::{Component, Referent, Status, Usage},
         schema::{
-            ComponentKey, DeadLetterKey, EntryKey, HistoryKey, ImportNameKey, LogKey, ManifestKey,
-            SweepKey, TreeMemberKey, WatcherKey,
+            DeadLetterKey, EntryKey, HistoryKey, ImportNameKey, LogKey, ManifestKey, SweepKey,
+            TreeMemberKey, WatcherKey,
         },
     },
-    transaction::get_schema_name,
+    transaction::{check_limit, get_schema_name},
 };
 
 const MAX_PAGE_LENGTH: usize = 1024;
@@ -63,6 +66,16 @@ impl Kernel {
             Query::Trace { trace, cursor } => Report::Trace(self.search_trace(trace, cursor)),
             Query::Components { after, limit } => {
                 Report::Components(self.list_components(after, limit))
+            }
+            Query::ComponentSearch { filter, cursor } => Report::ComponentSearch(
+                self.search_components(&filter, cursor, search::SEARCH_PAGE_LENGTH),
+            ),
+            Query::TargetStates { targets } => {
+                check_limit("target_count", targets.len(), MAX_TARGET_QUERY_LENGTH)
+                    .map_err(|message| RequestError::Invalid { message })?;
+                let find_state =
+                    |(component, incarnation)| self.find_target_state(component, incarnation);
+                Report::TargetStates(targets.into_iter().map(find_state).collect())
             }
             Query::Component { component } => {
                 Report::Component(Box::new(self.describe_component(component)?))
@@ -120,26 +133,6 @@ impl Kernel {
             range.skip_through(&after.to_bytes());
         }
         self.store.scan_page(&mut range, MAX_PAGE_LENGTH.min(limit as usize))
-    }
-
-    fn list_components(&mut self, after: Option<ComponentId>, limit: u32) -> Vec<ComponentSummary> {
-        let mut after = after.map(|component| ComponentKey(HolderId::from_hosted(component)));
-        loop {
-            let page = self.read_page((), after, limit);
-            let Some((last_key, _)) = page.last() else { return Vec::new() };
-            after = Some(last_key.clone());
-            let summaries: Vec<_> = page
-                .into_iter()
-                .filter_map(|(key, row)| self.summarize_component(key.0, row))
-                .filter(|summary| {
-                    summary.dead_letter_count > 0
-                        || HolderId::from_hosted(summary.component) != HolderId::KERNEL
-                })
-                .collect();
-            if !summaries.is_empty() {
-                return summaries;
-            }
-        }
     }
 
     /// Returns `None` for a component whose spawn has not committed.

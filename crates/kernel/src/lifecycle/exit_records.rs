@@ -21,7 +21,7 @@ use crate::{
         rows::{QueueBounds, Status, push_index},
         schema::{
             ComponentKey, DeciderKey, ExitBitsKey, ExitCollectionKey, ExitQueueKey, HistoryKey,
-            LogKey, ParkedExitKey, UsageKey,
+            LiveComponentKey, LogKey, ParkedExitKey, UsageKey,
         },
     },
     transaction::commit::LOG_CAPACITY,
@@ -41,7 +41,7 @@ const PRIVATE_BIT: u8 = 2;
 pub struct ExitCollection {
     /// The indexes in `exit_queue`.
     pub queue: QueueBounds,
-    /// The rows of `components` that may hold an exit from before format version 4, which is in no queue.
+    /// The rows of `components` that may predate format version 4, and so be in neither the queue nor `live_components`.
     pub unscanned: KeyRange,
 }
 
@@ -101,6 +101,11 @@ impl Kernel {
     /// Whether the shard was converted from a format version that never collected exit records.
     fn has_older_exits(&mut self) -> bool {
         self.predates_ordering(0)
+    }
+
+    pub(crate) fn is_live_index_complete(&mut self) -> bool {
+        !self.has_older_exits()
+            || self.store.get(ExitCollectionKey(())).is_some_and(|row| row.unscanned.is_empty())
     }
 
     fn get_exit_collection(&mut self) -> &mut ExitCollection {
@@ -180,7 +185,9 @@ impl Kernel {
             self.store.scan_bounded_page::<ComponentKey>(&mut unscanned, SCAN_PAGE_ROW_COUNT);
         self.get_exit_collection().unscanned = unscanned;
         for (ComponentKey(component), row) in page {
-            if matches!(row.status, Status::Terminated { .. })
+            if matches!(row.status, Status::Running | Status::Suspended { .. }) {
+                *self.store.get_slot(LiveComponentKey(component)) = Some(());
+            } else if matches!(row.status, Status::Terminated { .. })
                 && component != HolderId::KERNEL
                 && self.sweeper.iter_job_keys(component).next().is_none()
             {
@@ -198,6 +205,8 @@ impl Kernel {
             *self.store.get_slot(ParkedExitKey(component)) = Some(());
             return;
         }
+        // An exit from before format version 4 has no such row yet.
+        self.store_rollout_exit(component, false);
         let is_private = matches!(self.get_proof(component), Identity::PrivateProof(_));
         let bits = self.store.get_slot(ExitBits::get_key(component)).get_or_insert_default();
         bits.record_exit(component, CollectedExit { is_private });

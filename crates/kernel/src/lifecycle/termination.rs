@@ -15,7 +15,7 @@ use crate::{
     lifecycle::sweeper::WHOLE_HOLDER,
     storage::{
         rows::{Status, Sweep, SweepPhase},
-        schema::{FreedRootKindKey, StampsKey, SweepKey},
+        schema::{FreedRootKindKey, LiveComponentKey, StampsKey, SweepKey},
     },
 };
 
@@ -38,6 +38,8 @@ impl Kernel {
         self.store.remove(FreedRootKindKey(component));
         self.prune_modules(component);
         self.remove_restore_hook(component);
+        self.store.delete(LiveComponentKey(component));
+        self.store_rollout_exit(component, self.activity.has_incarnation_delivery(component));
         self.lifecycle.failed_migrations.remove(&component);
         self.mark_trapped_watcher(component);
         self.dissolve_reference_tree(self.get_component_id(component));

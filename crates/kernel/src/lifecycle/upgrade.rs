@@ -28,9 +28,10 @@ use crate::{
         routing::{create_failure, create_plain_value},
     },
     identity::{HolderId, Identity, Message},
+    inspect::rollout_targets::is_rollout_key,
     storage::{
         rows::{Lane, Status},
-        schema::ComponentKey,
+        schema::{ComponentKey, LiveComponentKey},
     },
     transaction::{Transaction, Version},
 };
@@ -55,8 +56,12 @@ fn find_upgrade_key(request: &Message) -> Option<String> {
 
 impl Kernel {
     pub(super) fn prepare_upgrade(&mut self, component: HolderId) {
-        let request = decode_arguments(self.store.peek_message(component, Lane::Admin));
-        let request = request.and_then(|request: UpgradeArguments| {
+        let message = self.store.peek_message(component, Lane::Admin);
+        let request = decode_arguments(message).and_then(|request: UpgradeArguments| {
+            // Such an upgrade leaves a permanent row, and a rollout takes it for its own.
+            if is_rollout_key(request.key.as_deref()) && !message.sender.holder.is_session {
+                return Err(create_failure("a component cannot use the key of a rollout"));
+            }
             check_request_key(request.key.as_deref()).map(|()| request)
         });
         let UpgradeArguments { module, arguments, options, key } = match request {
@@ -197,6 +202,7 @@ impl Kernel {
         self.store_description(component, version, &plan.descriptions);
         if self.store.find_component(component).is_none() {
             self.end_spawn(component);
+            self.store.insert(LiveComponentKey(component), ());
         }
         let row = self.store.get_component_mut(component);
         let old_module = std::mem::replace(&mut row.module, plan.module);
@@ -210,6 +216,7 @@ impl Kernel {
                 self.adjust_module_use(displaced_module, -1);
             }
             self.record_final_traps(component, ended_incarnation);
+            self.activity.record_upgrade(component);
             self.store.get_usage_mut(component).incarnation_trap_count = 0;
             self.sweep_incarnation(component, ended_incarnation);
             self.lifecycle.failed_migrations.remove(&component);

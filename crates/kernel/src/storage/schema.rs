@@ -136,6 +136,10 @@ define_tables! {
 
     /// Components. The row of a terminated component is its exit record, until that is collected.
     4 Lazy components: ComponentKey(component: HolderId) => Component;
+    /// The components that have started and not terminated. The scan of `exit_collection` adds the older ones.
+    250 Lazy live_components: LiveComponentKey(component: HolderId) => ();
+    /// Each terminated component that a rollout has upgraded. It outlasts the exit record.
+    251 Lazy rollout_exits: RolloutExitKey(component: HolderId) => crate::inspect::rollout_targets::RolloutExit;
     /// The collected components of an epoch, from counter `4096 * index`.
     231 Lazy exit_bits: ExitBitsKey(epoch: u64, index: u64) => crate::lifecycle::exit_records::ExitBits;
     /// Absent until the first component is swept.

@@ -7,7 +7,7 @@ use vatwork_kernel::{KernelConfig, SHARD_FORMAT};
 use vatwork_types::{
     ComponentId,
     format::FormatVersion,
-    inspect::{ComponentStatus, Query, Report},
+    inspect::{ComponentFilter, ComponentStatus, ExitFilter, Query, Report, TargetState},
     request::{Response, ShardRequest},
     session::*,
 };
@@ -51,6 +51,29 @@ fn list_components(client: &mut Client, shard: u32) -> Vec<ComponentId> {
     };
     let Report::Components(summaries) = *report else { panic!("expected components") };
     summaries.into_iter().map(|summary| summary.component).collect()
+}
+
+fn run_query(client: &mut Client, shard: u32, query: Query) -> Report {
+    match client.run_request(shard, ShardRequest::Inspect(query)) {
+        Response::Report(report) => *report,
+        response => panic!("the query got response={response:?}"),
+    }
+}
+
+/// Searches shard 2.
+fn find_components(client: &mut Client, exits: ExitFilter) -> Vec<ComponentId> {
+    let (mut components, mut next_cursor) = (Vec::new(), Some(Vec::new()));
+    while let Some(cursor) = next_cursor {
+        let filter = ComponentFilter { exits, ..Default::default() };
+        let Report::ComponentSearch(page) =
+            run_query(client, 2, Query::ComponentSearch { filter, cursor })
+        else {
+            panic!("expected a page of components");
+        };
+        components.extend(page.components.into_iter().map(|summary| summary.component));
+        next_cursor = page.cursor;
+    }
+    components
 }
 
 fn monitor_owner(client: &mut Client, object: Slot) -> Outcome {
@@ -251,6 +274,7 @@ fn record_is_kept_while_its_messages_are_queued() {
 #[test]
 fn records_of_format_version_3_are_collected_in_the_background() {
     const HEADER_KEY: [u8; 1] = [0];
+    const LIVE_INDEX_TAG: u8 = 250;
     const COLLECTION_TAGS: std::ops::RangeInclusive<u8> = 231..=234;
     let mut client = create_client();
     let (factory, live) = (spawn_factory(&mut client), client.spawn_service(2).root);
@@ -258,15 +282,82 @@ fn records_of_format_version_3_are_collected_in_the_background() {
     client.run_for(RETENTION / 2);
     let state = client.get_shard(2).state.clone();
     let mut rows = state.rows.take();
-    rows.retain(|key, _| !COLLECTION_TAGS.contains(&key[0]));
+    rows.retain(|key, _| !COLLECTION_TAGS.contains(&key[0]) && key[0] != LIVE_INDEX_TAG);
     rows.get_mut(&HEADER_KEY[..]).unwrap()[0] = FormatVersion::V3.0;
     state.rows.replace(SHARD_FORMAT.migrate_rows(rows, FormatVersion::CURRENT));
     client.restart_leader(2);
+    let expected = [client.identify_owner(live)];
+    assert_eq!(find_components(&mut client, ExitFilter::None), expected);
 
     client.run_for(RETENTION / 2);
     assert_eq!(list_components(&mut client, 2).len(), 201);
+    assert_eq!(find_components(&mut client, ExitFilter::None), expected);
     client.restart_leader(2);
     client.run_for(RETENTION * 2);
     assert_eq!(list_components(&mut client, 2), [client.identify_owner(live)]);
     assert!(!client.audit_state().table_row_counts.contains_key("exit_queue"));
+}
+
+#[test]
+fn search_reads_only_the_exit_records_that_it_returns() {
+    let mut client = Client::new(2);
+    let (factory, sender) = (spawn_factory(&mut client), client.spawn_service(1).root);
+    let [live, terminated] = [(); 2].map(|()| client.spawn_service(2));
+    terminate_component(&mut client, terminated);
+    client.call_method::<()>(sender, "flood", (terminated.root, 3));
+    client.try_call(live.root, "flood", (terminated.root, 1)).unwrap();
+    for _ in 0..10 {
+        client.call_method::<()>(factory, "spawn", 200);
+    }
+    client.run_until_idle();
+    client.restart_leader(2);
+    client.run_until_idle();
+    let ids = [live, terminated].map(|component| client.identify_owner(component.root));
+    let state = client.get_shard(2).state.clone();
+    state.read_count.set(0);
+    assert_eq!(find_components(&mut client, ExitFilter::None), ids[..1]);
+    assert_eq!(find_components(&mut client, ExitFilter::WithDeadLetters), ids);
+    assert!(state.read_count.get() < 100, "read_count={}", state.read_count.get());
+    assert_eq!(find_components(&mut client, ExitFilter::All).len(), 2002);
+}
+
+#[test]
+fn rollout_learns_the_traps_and_the_last_delivery_of_a_collected_target() {
+    for has_delivery in [true, false] {
+        let mut client = create_client();
+        let [target, other] = [(); 2].map(|()| client.spawn_service(2));
+        for (component, key) in [(target, "rollout 1 created 5"), (other, "another key")] {
+            client.try_call(component.root, "trap", ()).unwrap_err();
+            let upgrade = UpgradeArguments {
+                key: Some(key.into()),
+                ..create_upgrade(client.service_module, ())
+            };
+            client.call_method::<UpgradeReport>(component.admin, UPGRADE, upgrade);
+            for _ in 0..2 * u8::from(has_delivery) {
+                client.try_call(component.root, "trap", ()).unwrap_err();
+            }
+            terminate_component(&mut client, component);
+        }
+        let targets = vec![(client.identify_owner(target.root), 2)];
+        let initial_report =
+            run_query(&mut client, 2, Query::TargetStates { targets: targets.clone() });
+        let Report::TargetStates(states) = &initial_report else {
+            panic!("report={initial_report:?}")
+        };
+        let [Some(state @ TargetState { incarnation: 2, is_live: false, start: Some(_), .. })] =
+            &states[..]
+        else {
+            panic!("states={states:?}");
+        };
+        assert_eq!(
+            (state.has_delivery, state.trap_count),
+            (has_delivery, 2 * u64::from(has_delivery))
+        );
+
+        client.restart_leader(2);
+        client.run_for(RETENTION * 2);
+        assert_eq!(list_components(&mut client, 2), []);
+        assert_eq!(run_query(&mut client, 2, Query::TargetStates { targets }), initial_report);
+        assert_eq!(client.audit_state().table_row_counts["rollout_exits"], 1);
+    }
 }

@@ -104,7 +104,8 @@ impl Drivers<'_> {
     /// Both drivers store the same plan under the same key, as a resend does.
     async fn store_plan(&self) -> Rollout {
         let (key, plan) = (self.plan.description.clone(), self.plan.clone());
-        let mut rollout = self.request_rollout(RolloutRequest::Create { key, plan }).await;
+        let mut rollout =
+            self.request_rollout(RolloutRequest::Create { key, plan, pending_search: None }).await;
         for (first_index, page) in (0..).step_by(PAGE_SIZE).zip(self.targets.chunks(PAGE_SIZE)) {
             let targets = page.iter().map(|(_, target)| *target).collect();
             let request = RolloutRequest::AddTargets { rollout: rollout.id, first_index, targets };

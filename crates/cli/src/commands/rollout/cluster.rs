@@ -1,21 +1,21 @@
 //! The requests of a rollout. `--timeout` applies to each, not to the whole command.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap},
     ops::Range,
 };
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use vatwork_abi::Incarnation;
 use vatwork_client::{Error, Operator, generate_key};
 use vatwork_types::{
     ComponentId, RolloutId,
     control::{ControlRequest, ControlResponse},
-    inspect::{ComponentStatus, ComponentSummary, UpgradeRecord},
-    request::RequestError,
+    inspect::{MAX_TARGET_QUERY_LENGTH, Query, Report, TargetState, UpgradeRecord},
     rollout::{
-        MAX_BATCH_SIZE, MAX_ROLLOUT_TEXT_BYTES, Rollout, RolloutPlan, RolloutRequest,
-        RolloutResponse, Target, TargetOutcome, TargetStatus, Transition,
+        MAX_BATCH_SIZE, MAX_ROLLOUT_TEXT_BYTES, PendingSearch, Rollout, RolloutPlan,
+        RolloutRequest, RolloutResponse, Target, TargetOutcome, TargetStatus, Transition,
     },
 };
 
@@ -48,8 +48,13 @@ impl Cluster<'_> {
         self.request_rollout(RolloutRequest::Get { rollout }).await
     }
 
-    pub async fn create_rollout(self, plan: RolloutPlan, targets: &[Target]) -> Result<RolloutId> {
-        let request = RolloutRequest::Create { key: generate_key(), plan };
+    pub async fn create_rollout(
+        self,
+        plan: RolloutPlan,
+        targets: &[Target],
+        pending_search: Option<Box<PendingSearch>>,
+    ) -> Result<RolloutId> {
+        let request = RolloutRequest::Create { key: generate_key(), plan, pending_search };
         let rollout = self.request_rollout(request).await?.id;
         for (page_index, page) in (0..).zip(targets.chunks(MAX_BATCH_SIZE as usize)) {
             let (first_index, targets) = (page_index * MAX_BATCH_SIZE, page.to_vec());
@@ -101,22 +106,39 @@ impl Cluster<'_> {
         Ok(targets)
     }
 
-    pub async fn list_components(self) -> Result<Vec<ComponentSummary>> {
-        self.connection.apply_timeout(self.operator.list_components()).await
+    /// Asks only the shards of these components. The result lacks those that were lost with their shard.
+    pub async fn query_incarnations(
+        self,
+        incarnations: Vec<(ComponentId, Incarnation)>,
+    ) -> Result<HashMap<ComponentId, TargetState>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for element @ (component, _) in incarnations {
+            groups.entry(component.shard).or_default().push(element);
+        }
+        let queries = groups.into_iter().map(async |(shard, incarnations)| {
+            let mut states = Vec::new();
+            for page in incarnations.chunks(MAX_TARGET_QUERY_LENGTH) {
+                let report =
+                    self.operator.inspect(shard, Query::TargetStates { targets: page.to_vec() });
+                match self.connection.apply_timeout(report).await? {
+                    Report::TargetStates(page_states) => states.extend(page_states),
+                    report => return Err(Error::from_unexpected_response(report).into()),
+                }
+            }
+            anyhow::Ok(incarnations.into_iter().zip(states))
+        });
+        let states = try_join_all(queries).await?.into_iter().flatten();
+        Ok(states.filter_map(|((component, _), state)| Some((component, state?))).collect())
     }
 
-    /// A component is also unlisted once its exit record is collected, but can then still be inspected.
-    async fn count_lost_components(self, unlisted_components: Vec<ComponentId>) -> Result<u32> {
-        let inspections = stream::iter(unlisted_components).map(|component| {
-            self.connection.apply_timeout(async move {
-                match self.operator.get_component(component).await {
-                    Err(Error::Refused(RequestError::NotFound { .. })) => Ok(1),
-                    details => details.map(|_| 0),
-                }
-            })
-        });
-        let counts: Vec<u32> = inspections.buffered(MAX_BATCH_SIZE as usize).try_collect().await?;
-        Ok(counts.into_iter().sum())
+    /// The states of `targets`, with the incarnations that their upgrades start.
+    async fn query_targets(
+        self,
+        targets: impl Iterator<Item = Target>,
+    ) -> Result<HashMap<ComponentId, TargetState>> {
+        let incarnations =
+            targets.map(|target| (target.component, target.previous_incarnation + 1));
+        self.query_incarnations(incarnations.collect()).await
     }
 
     /// Returns the targets that the rollout has upgraded, whether or not their batch was recorded.
@@ -125,55 +147,32 @@ impl Cluster<'_> {
         rollout: &Rollout,
         targets: &[TargetStatus],
     ) -> Result<UpgradedTargets> {
-        let summaries = self.list_components().await?.into_iter();
-        let mut summaries: HashMap<ComponentId, _> =
-            summaries.map(|summary| (summary.component, summary)).collect();
-        // A failed upgrade can have succeeded for another driver.
-        let unlisted_targets = targets.iter().filter(|TargetStatus { target, outcome }| {
-            matches!(outcome, Some(TargetOutcome::Upgraded | TargetOutcome::Failed { .. }))
-                && !summaries.contains_key(&target.component)
-        });
-        let unlisted_components = unlisted_targets.map(|status| status.target.component).collect();
-        let loss_count = self.count_lost_components(unlisted_components).await?;
-        let candidates = targets.iter().filter_map(|status| {
-            let TargetStatus { target, ref outcome } = *status;
-            let summary = summaries.remove(&target.component)?;
-            let is_recorded = *outcome == Some(TargetOutcome::Upgraded);
-            // A backup can have upgrades that are newer than its record of the rollout's progress.
-            (summary.incarnation > target.previous_incarnation
-                && !matches!(outcome, Some(TargetOutcome::Skipped { .. })))
-            .then_some((target, summary, is_recorded))
-        });
-        let inspections = stream::iter(candidates).map(async |(target, summary, is_recorded)| {
-            let trap_count = summary.incarnation_trap_count;
-            let mut upgraded = UpgradedTarget { target, summary, trap_count };
-            if is_recorded && upgraded.is_current() {
-                return Ok(Some(upgraded));
+        // A failed upgrade can have succeeded for another driver, and a backup can have upgrades that are newer than
+        // its record of the rollout's progress.
+        let candidates = targets
+            .iter()
+            .filter(|status| !matches!(status.outcome, Some(TargetOutcome::Skipped { .. })));
+        let mut states = self.query_targets(candidates.clone().map(|status| status.target)).await?;
+        let mut upgraded = UpgradedTargets { targets: Vec::new(), loss_count: 0 };
+        for &TargetStatus { target, ref outcome } in candidates {
+            let Some(state) = states.remove(&target.component) else {
+                upgraded.loss_count += u32::from(outcome.is_some());
+                continue;
+            };
+            let is_own = *outcome == Some(TargetOutcome::Upgraded)
+                || find_upgrade(target, &state)
+                    .is_some_and(|record| is_own_upgrade(rollout, record));
+            if is_own && state.incarnation > target.previous_incarnation {
+                upgraded.targets.push(UpgradedTarget { target, state });
             }
-            let record = self.find_upgrade_record(target).await?;
-            if let Some(record) = record.as_ref().filter(|_| !upgraded.is_current()) {
-                upgraded.trap_count = record.final_trap_count;
-            }
-            let is_own =
-                is_recorded || record.is_some_and(|record| is_own_upgrade(rollout, &record));
-            anyhow::Ok(is_own.then_some(upgraded))
-        });
-        let upgraded: Vec<_> = inspections.buffered(MAX_BATCH_SIZE as usize).try_collect().await?;
-        Ok(UpgradedTargets { targets: upgraded.into_iter().flatten().collect(), loss_count })
+        }
+        Ok(upgraded)
     }
 
     /// Returns the record of the upgrade that `target` describes, whoever requested it.
     pub async fn find_upgrade_record(self, target: Target) -> Result<Option<UpgradeRecord>> {
-        let details = async {
-            match self.operator.get_component(target.component).await {
-                // The component was lost with its shard.
-                Err(Error::Refused(RequestError::NotFound { .. })) => Ok(None),
-                result => result.map(Some),
-            }
-        };
-        let Some(details) = self.connection.apply_timeout(details).await? else { return Ok(None) };
-        let record = details.find_start(target.previous_incarnation + 1);
-        Ok(record.filter(|record| record.module == target.module).cloned())
+        let states = self.query_targets([target].into_iter()).await?;
+        Ok(states.get(&target.component).and_then(|state| find_upgrade(target, state)).cloned())
     }
 
     /// The targets of the batch in progress that got the rollout's module through an upgrade that lacks
@@ -206,12 +205,11 @@ impl Cluster<'_> {
         if self.connection.apply_timeout(self.operator.get_cluster_map()).await?.generation == 0 {
             return Ok(());
         }
-        let summaries = self.list_components().await?.into_iter();
-        let busy_components: HashSet<_> = summaries
-            .filter_map(|summary| (summary.queued_event_count > 0).then_some(summary.component))
-            .collect();
-        other_targets.retain(|(_, TargetStatus { target, outcome })| {
-            outcome.is_none() && busy_components.contains(&target.component)
+        other_targets.retain(|(_, status)| status.outcome.is_none());
+        let states =
+            self.query_targets(other_targets.iter().map(|(_, status)| status.target)).await?;
+        other_targets.retain(|(_, status)| {
+            states.get(&status.target.component).is_some_and(|state| state.has_queued_events)
         });
         self.cancel_target_upgrades(rollout, other_targets).await
     }
@@ -236,32 +234,30 @@ impl Cluster<'_> {
 
 pub struct UpgradedTargets {
     pub targets: Vec<UpgradedTarget>,
-    /// The targets that are not listed because they were lost with their shard. It never falls.
+    /// The targets that were lost with their shard. It never falls.
     pub loss_count: u32,
 }
 
 /// A target that a rollout has upgraded.
 pub struct UpgradedTarget {
     pub target: Target,
-    pub summary: ComponentSummary,
-    /// The traps of the incarnation that the rollout started, even if it has ended.
-    pub trap_count: u64,
+    pub state: TargetState,
 }
 
 impl UpgradedTarget {
     /// Whether the component has had no later upgrade.
     pub fn is_latest(&self) -> bool {
-        self.target.is_new_version(self.summary.incarnation, self.summary.module)
+        self.target.is_new_version(self.state.incarnation, self.state.module)
     }
 
     /// Whether the component still runs the incarnation that the rollout started.
     pub fn is_current(&self) -> bool {
-        self.is_latest() && is_live(&self.summary)
+        self.is_latest() && self.state.is_live
     }
 }
 
-pub fn is_live(summary: &ComponentSummary) -> bool {
-    !matches!(summary.status, ComponentStatus::Terminated { .. })
+fn find_upgrade(target: Target, state: &TargetState) -> Option<&UpgradeRecord> {
+    state.start.as_ref().filter(|record| record.module == target.module)
 }
 
 pub fn is_own_upgrade(rollout: &Rollout, record: &UpgradeRecord) -> bool {
@@ -269,7 +265,7 @@ pub fn is_own_upgrade(rollout: &Rollout, record: &UpgradeRecord) -> bool {
 }
 
 pub fn count_traps(upgraded_targets: &[UpgradedTarget]) -> u64 {
-    upgraded_targets.iter().map(|upgraded| upgraded.trap_count).sum()
+    upgraded_targets.iter().map(|upgraded| upgraded.state.trap_count).sum()
 }
 
 /// Shortens `text` to the length that the control group stores.

@@ -1,7 +1,10 @@
 //! Performs the steps of a stored rollout. The driver holds nothing that a crash could lose, and
 //! concurrent drivers repeat each other's batches harmlessly.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::HashSet,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
@@ -16,16 +19,13 @@ use vatwork_types::{
     },
 };
 
-use super::{
-    canaries::CanaryActivity,
-    cluster::{
-        Cluster, UpgradedTarget, UpgradedTargets, count_traps, is_own_upgrade, truncate_text,
-    },
+use super::cluster::{
+    Cluster, UpgradedTarget, UpgradedTargets, count_traps, is_own_upgrade, truncate_text,
 };
 use crate::input;
 
 const SOAK_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// A trap check lists every component, so checking after each batch would take quadratic time. The
+/// A trap check queries every target, so checking after each batch would take quadratic time. The
 /// next check is due after this multiple of the quickest one's duration.
 const TRAP_CHECK_INTERVAL_FACTOR: u32 = 4;
 const IDLE_CANARIES_REASON: &str = "no canary had a delivery to the new version during the soak";
@@ -90,18 +90,26 @@ impl<'a> Driver<'a> {
 
     async fn run_batch(&mut self) -> Result<()> {
         self.progress_bar.set_message("upgrading");
+        if self.targets.len() < self.rollout.plan.target_count as usize {
+            self.refresh_targets().await?;
+        }
         let (first_index, size) = (self.rollout.get_next_index(), self.rollout.get_batch_size());
         let is_check_due = size == 0 || Instant::now() >= self.next_trap_check;
         if is_check_due {
             if let (Some(halt), _) = self.check_traps().await? {
                 return self.apply_transition(halt).await;
             }
-            // The check waits for every shard, and the rollout can be aborted or halted meanwhile.
+            // The check waits for the targets' shards, and the rollout can be aborted or halted meanwhile.
             let rollout = self.cluster.get_rollout(self.rollout.id).await?;
             if rollout.revision != self.rollout.revision {
                 self.rollout = rollout;
                 return Ok(());
             }
+        }
+        if let (0, Some(search)) = (size, &self.rollout.pending_search) {
+            self.rollout =
+                self.cluster.continue_search(&self.rollout, search, &self.targets).await?;
+            return Ok(());
         }
         if size == 0 {
             return self.apply_transition(Transition::Complete).await;
@@ -142,18 +150,22 @@ impl<'a> Driver<'a> {
         Ok(record.is_some_and(|record| is_own_upgrade(&self.rollout, &record)))
     }
 
-    /// First reads the outcomes that any driver has recorded since the last call.
+    /// Reads the targets and outcomes that any driver has recorded since the last call.
+    async fn refresh_targets(&mut self) -> Result<()> {
+        let (next_index, target_count) =
+            (self.rollout.get_next_index(), self.rollout.progress.stored_target_count);
+        let end_index =
+            if self.targets.len() < target_count as usize { target_count } else { next_index };
+        let page =
+            self.cluster.list_target_range(self.rollout.id, self.outcome_count..end_index).await?;
+        let first_index = self.outcome_count as usize;
+        self.targets.splice(first_index..self.targets.len().min(first_index + page.len()), page);
+        self.outcome_count = next_index;
+        Ok(())
+    }
+
     async fn find_upgraded_targets(&mut self) -> Result<UpgradedTargets> {
-        let next_index = self.rollout.get_next_index();
-        if self.outcome_count < next_index {
-            let page = self
-                .cluster
-                .list_target_range(self.rollout.id, self.outcome_count..next_index)
-                .await?;
-            let first_index = self.outcome_count as usize;
-            self.targets.splice(first_index..first_index + page.len(), page);
-            self.outcome_count = next_index;
-        }
+        self.refresh_targets().await?;
         self.cluster.find_upgraded_targets(&self.rollout, &self.targets).await
     }
 
@@ -163,7 +175,8 @@ impl<'a> Driver<'a> {
             let (halt, _) = self.check_traps().await?;
             return self.apply_transition(halt.unwrap_or(Transition::EndSoak)).await;
         }
-        let mut activity = CanaryActivity::default();
+        // A new leader does not know of a live canary's earlier deliveries.
+        let mut active_canaries = HashSet::new();
         let (revision, start_time) = (self.rollout.revision, Instant::now());
         let duration = Duration::from_millis(self.rollout.plan.soak_duration_ms);
         self.progress_bar.suspend(|| {
@@ -173,12 +186,19 @@ impl<'a> Driver<'a> {
             let remaining = duration.saturating_sub(start_time.elapsed());
             self.progress_bar.set_message(format!("soaking, {} s left", remaining.as_secs()));
             let (halt, canaries) = self.check_traps().await?;
-            activity.record_sample(&canaries);
-            let end_of_soak =
-                remaining.is_zero().then(|| match duration.is_zero() || activity.has_delivery() {
+            for canary in canaries {
+                if !canary.is_latest() {
+                    active_canaries.remove(&canary.target.component);
+                } else if canary.state.has_delivery {
+                    active_canaries.insert(canary.target.component);
+                }
+            }
+            let end_of_soak = remaining.is_zero().then(|| {
+                match duration.is_zero() || !active_canaries.is_empty() {
                     true => Transition::EndSoak,
                     false => Transition::Halt { reason: IDLE_CANARIES_REASON.to_owned() },
-                });
+                }
+            });
             if let Some(transition) = halt.or(end_of_soak) {
                 return self.apply_transition(transition).await;
             }

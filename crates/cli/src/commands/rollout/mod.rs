@@ -1,10 +1,10 @@
 //! `vatwork rollout`
 
-mod canaries;
 mod cluster;
 mod driver;
 mod planning;
 mod report;
+mod search;
 
 use anyhow::{Result, bail};
 use vatwork_types::{

@@ -3,18 +3,18 @@
 use std::{collections::HashMap, path::PathBuf, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use vatwork_abi::{ModuleHash, Value};
+use vatwork_abi::Value;
 use vatwork_types::{
-    hash_module,
-    inspect::ComponentSummary,
-    rollout::{MAX_BATCH_SIZE, RolloutPlan, RolloutState, Target, Transition},
+    inspect::ComponentFilter,
+    rollout::{MAX_BATCH_SIZE, PendingSearch, RolloutPlan, RolloutState, Target, Transition},
 };
 
 use super::{
     CommonOptions, RolloutOptions,
-    cluster::{Cluster, is_live, truncate_text},
+    cluster::{Cluster, UpgradedTarget, truncate_text},
     driver::Driver,
     finish_rollout, report,
+    search::{PLANNING_TIMEOUT, describe_silent_shards, require_all_shards},
 };
 use crate::{
     input,
@@ -89,8 +89,8 @@ struct PlanOptions {
 
 fn parse_hash_prefix(text: &str) -> Result<String> {
     if text.ends_with(".wasm") {
-        return match input::read_module(text.as_ref()) {
-            Ok((wasm, _)) => Ok(hash_module(&wasm).to_string()),
+        return match input::hash_module_file(text.as_ref()) {
+            Ok(module) => Ok(module.to_string()),
             // clap prints only the outermost error.
             Err(error) => bail!("{error:#}"),
         };
@@ -103,10 +103,10 @@ fn parse_hash_prefix(text: &str) -> Result<String> {
 }
 
 impl Selector {
-    fn matches(&self, summary: &ComponentSummary) -> bool {
-        is_live(summary)
-            && self.from.iter().all(|prefix| summary.module.to_string().starts_with(prefix))
-            && self.labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
+    fn to_filter(&self) -> ComponentFilter {
+        let (labels, module_prefix) =
+            (self.labels.iter().cloned().collect(), self.from.clone().unwrap_or_default());
+        ComponentFilter { labels, module_prefix, ..ComponentFilter::default() }
     }
 
     fn format_conditions(&self) -> String {
@@ -115,12 +115,12 @@ impl Selector {
     }
 }
 
-fn create_target(summary: &ComponentSummary, module: ModuleHash) -> Target {
+fn create_rollback_target(UpgradedTarget { target, state }: &UpgradedTarget) -> Target {
     Target {
-        component: summary.component,
-        previous_incarnation: summary.incarnation,
-        previous_module: summary.module,
-        module,
+        component: target.component,
+        previous_incarnation: state.incarnation,
+        previous_module: state.module,
+        module: target.previous_module,
     }
 }
 
@@ -128,6 +128,7 @@ fn create_target(summary: &ComponentSummary, module: ModuleHash) -> Target {
 struct Selection {
     description: String,
     targets: Vec<Target>,
+    pending_search: Option<Box<PendingSearch>>,
     arguments: Value<String>,
     canary_count: u32,
 }
@@ -137,16 +138,22 @@ pub fn run_start(arguments: StartArguments) -> Result<()> {
     let (wasm, manifest) = input::read_module(&module)?;
     let arguments = input::read_arguments(&plan.arguments)?;
     common.run_command(async |cluster| {
-        let conditions = selector.format_conditions();
-        let mut summaries = cluster.list_components().await?;
-        summaries.retain(|summary| selector.matches(summary));
-        ensure!(!summaries.is_empty(), "no live component has {conditions}; see `vatwork list`");
+        let (conditions, filter) = (selector.format_conditions(), selector.to_filter());
+        let shards =
+            cluster.connection.apply_timeout(cluster.operator.list_kernel_shards()).await?;
+        let page_timeout = PLANNING_TIMEOUT.min(Duration::from_secs(cluster.connection.timeout));
+        let result = cluster.search_shards(shards, &filter, page_timeout).await?;
+        ensure!(
+            !(result.summaries.is_empty() && result.silent_shards.is_empty()),
+            "no live component has {conditions}; see `vatwork list`"
+        );
         let module = cluster.connection.apply_timeout(cluster.operator.upload_module(wasm)).await?;
-        summaries.retain(|summary| summary.module != module);
-        let targets = summaries.iter().map(|summary| create_target(summary, module)).collect();
+        let (targets, shards) = (result.list_targets(module), result.silent_shards);
+        let pending_search =
+            (!shards.is_empty()).then(|| PendingSearch { shards, filter, module }.into());
         let description =
             format!("{conditions} -> {} {}, module {module:.12}", manifest.name, manifest.version);
-        let selection = Selection { description, targets, arguments, canary_count };
+        let selection = Selection { description, targets, pending_search, arguments, canary_count };
         execute_plan(cluster, selection, &plan, &common.output).await
     })
 }
@@ -174,21 +181,25 @@ pub fn run_rollback(arguments: RollbackArguments) -> Result<()> {
         let targets = upgraded_targets
             .iter()
             .filter(|upgraded| upgraded.is_current())
-            .map(|upgraded| create_target(&upgraded.summary, upgraded.target.previous_module))
+            .map(create_rollback_target)
             .collect();
         let description = format!("rollback of rollout {id}");
-        let selection = Selection { description, targets, arguments, canary_count };
+        let selection =
+            Selection { description, targets, pending_search: None, arguments, canary_count };
         execute_plan(cluster, selection, &plan, &common.output).await
     })
 }
 
 async fn execute_plan(
     cluster: Cluster<'_>,
-    Selection { description, targets, arguments, canary_count }: Selection,
+    Selection { description, targets, pending_search, arguments, canary_count }: Selection,
     options: &PlanOptions,
     output: &OutputOptions,
 ) -> Result<()> {
+    let silent_shards =
+        pending_search.as_ref().map(|search| search.shards.clone()).unwrap_or_default();
     if targets.is_empty() {
+        require_all_shards(&silent_shards)?;
         return output.print_summary(&(), format_args!("Nothing to upgrade: {description}"));
     }
     let targets = interleave_shards(targets);
@@ -204,12 +215,19 @@ async fn execute_plan(
         max_trap_count: options.max_traps,
     };
     if options.dry_run {
-        return report::print_preview(cluster, &plan, &targets, output).await;
+        report::print_preview(cluster, &plan, &targets, output).await?;
+        return require_all_shards(&silent_shards);
     }
-    let id = cluster.create_rollout(plan, &targets).await?;
+    let id = cluster.create_rollout(plan, &targets, pending_search).await?;
     eprintln!(
         "Started rollout {id}; if this command ends early, run `vatwork rollout resume {id}`"
     );
+    if !silent_shards.is_empty() {
+        eprintln!(
+            "It searches again before it completes: {}",
+            describe_silent_shards(&silent_shards)
+        );
+    }
     finish_rollout(cluster, Driver::load(cluster, id).await?, output).await
 }
 

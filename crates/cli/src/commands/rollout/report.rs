@@ -65,6 +65,12 @@ pub async fn print_status(
         text.add_row(&[&"  Failed:", &progress.failed_count]);
         text.add_row(&[&"  Skipped:", &progress.skipped_count]);
         text.add_row(&[&"  Pending:", &(target_count - rollout.get_next_index())]);
+        if let Some(search) = &rollout.pending_search {
+            text.add_row(&[
+                &"  Not searched:",
+                &super::search::describe_silent_shards(&search.shards),
+            ]);
+        }
         let causes = targets.iter().filter_map(|status| {
             let cause = match status.outcome.as_ref()? {
                 TargetOutcome::Upgraded => return None,
