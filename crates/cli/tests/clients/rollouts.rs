@@ -281,7 +281,7 @@ async fn unrecorded_upgrade_of_a_terminated_target_is_not_skipped() {
 }
 
 #[test]
-fn unavailable_shard_delays_only_its_own_targets_and_the_completion() {
+fn unavailable_shard_gets_no_deployment_and_delays_only_its_own_targets_and_the_completion() {
     let cluster = TestCluster::start_with(3, |options| {
         (options.shard_count, options.replica_count) = (Some(3), Some(1))
     });
@@ -312,9 +312,22 @@ fn unavailable_shard_delays_only_its_own_targets_and_the_completion() {
     );
     assert_eq!(get_first_rollout(&cluster)["state"], "running");
 
+    wait_until(|| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let map = runtime
+            .block_on(async { Operator::new(&cluster.connect().await).get_cluster_map().await });
+        map.unwrap().down_nodes.contains(&node)
+    });
+    for index in 0..12 {
+        assert_ne!(
+            cluster.run_json(&format!("deploy other{index} counter_v1.wasm"))["shard"],
+            lost_shard
+        );
+    }
+
     cluster.nodes.start_node(node).unwrap();
     cluster.run("upgrade newer counter_v1.wasm");
     let progress = &cluster.run_json("rollout resume 1")["rollout"]["progress"];
     assert_eq!([&progress["upgraded_count"], &progress["skipped_count"]], [2, 1]);
-    assert_eq!(count_incarnations(&cluster), [(2, 3)]);
+    assert_eq!(count_incarnations(&cluster), [(1, 12), (2, 3)]);
 }

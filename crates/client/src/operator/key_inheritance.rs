@@ -1,7 +1,7 @@
 //! Gives a name's next component the idempotency keys of its predecessor, so that a repeat of a call
 //! to that one does not run on it.
 
-use vatwork_api::ClientRequest;
+use vatwork_api::{ClientRequest, Topology};
 use vatwork_types::{
     ComponentId, ShardId,
     inspect::{Query, Report},
@@ -14,7 +14,7 @@ use crate::{Error, Result};
 
 impl Operator {
     /// The default shard of a deployment: that of a `predecessor` that has idempotency keys, since a
-    /// successor there needs no copy of them, or else a random one.
+    /// successor there needs no copy of them, or else a random one that has a majority, if any does.
     pub async fn choose_shard(&self, predecessor: Option<ComponentId>) -> Result<ShardId> {
         if let Some(predecessor) = predecessor
             && let Some(page) = self.read_key_page(predecessor, None).await?
@@ -22,7 +22,12 @@ impl Operator {
         {
             return Ok(predecessor.shard);
         }
-        Ok(self.client.get_topology().choose_shard()?)
+        let (map, topology) = (self.get_cluster_map().await?, self.client.get_topology());
+        let mut available = Topology::clone(&topology);
+        available.shards.retain(|shard, _| {
+            map.shards.get(shard).is_some_and(|placement| map.has_quorum(placement))
+        });
+        Ok(available.choose_shard().or_else(|_| topology.choose_shard())?)
     }
 
     /// Prepares the spawn with `spawn_key` in `shard`. `predecessor` must have ended.
