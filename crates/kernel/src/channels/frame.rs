@@ -209,6 +209,8 @@ pub struct Signals {
     /// The sender discarded segments that arrived ahead of `next_inbound_sequence`.
     pub has_gap: bool,
     pub needs_prompt_ack: bool,
+    /// A termination proof waits for the acknowledgement, which can [share a commit](super::shared_commits).
+    pub needs_exit_ack: bool,
     /// The sender has the next segment and defers it, so the channel is not stalled.
     pub has_deferred_segments: bool,
     /// The sender's storage quota, for each component whose rows there exceed it. `None` ends that.

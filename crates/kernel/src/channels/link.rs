@@ -80,6 +80,8 @@ pub struct Link {
     progress_count: u64,
     /// A prompt acknowledgement was requested for the segments before this one.
     prompt_ack_end: u64,
+    /// The same for [`Signals::needs_exit_ack`].
+    exit_ack_end: u64,
 
     /// Received since the last acknowledgement.
     unacknowledged_bytes: usize,
@@ -124,12 +126,18 @@ impl Link {
         }
     }
 
-    /// Returns false if a request covered the segments before `end` already.
-    pub fn request_prompt_ack(&mut self, end: u64) -> bool {
-        let is_new = self.prompt_ack_end < end;
-        if is_new {
+    fn request_prompt_ack(&mut self, end: u64) {
+        if self.prompt_ack_end < end {
             (self.prompt_ack_end, self.unrequested_bytes) = (end, [0; 3]);
             self.signals.needs_prompt_ack = true;
+        }
+    }
+
+    /// Returns false if a request covered the segments before `end` already.
+    pub fn request_exit_ack(&mut self, end: u64) -> bool {
+        let is_new = self.prompt_ack_end.max(self.exit_ack_end) < end;
+        if is_new {
+            (self.exit_ack_end, self.signals.needs_exit_ack) = (end, true);
         }
         is_new
     }
@@ -205,6 +213,7 @@ impl Link {
         if !payloads.is_empty() {
             self.stall_time.get_or_insert(retransmit_time);
             self.retransmit_time.get_or_insert(retransmit_time);
+            self.signals.needs_exit_ack |= first_sequence < self.exit_ack_end;
             self.signals.needs_prompt_ack |= first_sequence < self.prompt_ack_end
                 || self.in_transit_bytes >= MAX_TRANSIT_BYTES / 2;
         }

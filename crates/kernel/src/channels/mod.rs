@@ -12,6 +12,7 @@ pub mod flows;
 pub mod frame;
 mod link;
 mod receiver;
+mod shared_commits;
 pub mod trailers;
 mod validation;
 mod window;
@@ -50,6 +51,7 @@ pub struct Channels {
     open_peers: Vec<ShardId>,
     /// Peers that get a frame with the next batch.
     urgent_peers: BTreeSet<ShardId>,
+    shared_commits: shared_commits::SharedCommits,
     /// Peers that get a frame at the first tick after the given time, unless they get one sooner.
     lazy_peers: BTreeMap<ShardId, MonotonicTime>,
     /// The period of ticks, and the delay of a lazy frame.
@@ -71,6 +73,7 @@ impl Channels {
             links: BTreeMap::new(),
             open_peers: Vec::new(),
             urgent_peers: BTreeSet::new(),
+            shared_commits: Default::default(),
             lazy_peers: BTreeMap::new(),
             lazy_frame_delay,
             next_tick: None,
@@ -106,7 +109,8 @@ impl Channels {
     }
 
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        self.next_tick.into_iter().chain(self.transfer_timeouts.get_deadline()).min()
+        let deadlines = [self.transfer_timeouts.get_deadline(), self.shared_commits.get_deadline()];
+        deadlines.into_iter().flatten().chain(self.next_tick).min()
     }
 
     /// The items in outboxes and in flow queues.
@@ -137,6 +141,13 @@ impl Channels {
         self.urgent_peers.insert(peer);
     }
 
+    /// For a frame that is due, but that no caller waits for.
+    fn schedule_shared_frame(&mut self, peer: ShardId, now: MonotonicTime) {
+        if !self.shared_commits.hold_frame(peer, now) {
+            self.urgent_peers.insert(peer);
+        }
+    }
+
     /// The signals of the frame that `peer` gets with the next batch.
     pub fn get_signals_mut(&mut self, peer: ShardId) -> &mut Signals {
         self.urgent_peers.insert(peer);
@@ -158,11 +169,16 @@ impl Channels {
 
     /// Releases lazy frames and retransmits after a timeout.
     fn run_tick(&mut self, now: MonotonicTime) {
+        if self.shared_commits.get_deadline().is_some_and(|deadline| deadline <= now) {
+            self.urgent_peers.append(&mut self.shared_commits.take_peers());
+        }
         if self.next_tick.take_if(|time| *time <= now).is_none() {
             return;
         }
         let due_peers = self.lazy_peers.extract_if(.., |_, due_time| *due_time <= now);
-        self.urgent_peers.extend(due_peers.map(|(peer, _)| peer));
+        for (peer, _) in Vec::from_iter(due_peers) {
+            self.schedule_shared_frame(peer, now);
+        }
         let mut needs_tick = !self.lazy_peers.is_empty();
         for (&peer, link) in &mut self.links {
             match link.get_retransmit_time() {
@@ -235,8 +251,11 @@ impl Kernel {
         self.channels.open_peers.extend((!link.has_open_segment()).then_some(peer));
         self.store.add_cost(ITEM_COST_NS + link.append_item(item, sender) as u64);
         let is_full = link.is_open_segment_full();
-        if is_full || !item.is_lazy() || link.needs_prompt_ack() {
+        let is_proof = matches!(item, Item::Settle(promise, _) if promise.is_monitor);
+        if is_full || !(item.is_lazy() || is_proof) || link.needs_prompt_ack() {
             self.channels.urgent_peers.insert(peer);
+        } else if is_proof {
+            self.channels.schedule_shared_frame(peer, self.now.monotonic);
         } else {
             self.channels.schedule_lazy_frame(peer, self.now.monotonic);
         }
@@ -268,6 +287,8 @@ impl Kernel {
     /// Adds one frame for each urgent peer to the batch that is being sealed.
     pub(crate) fn emit_frames(&mut self) {
         self.store_open_segments();
+        self.channels.shared_commits.record_batch(self.now.monotonic);
+        self.channels.urgent_peers.append(&mut self.channels.shared_commits.take_peers());
         for peer in std::mem::take(&mut self.channels.urgent_peers) {
             self.channels.lazy_peers.remove(&peer);
             let frame = self.build_frame(peer);
@@ -345,8 +366,8 @@ impl Kernel {
             }
             let segment = self.store.get(SegmentKey(peer, *end - 1)).expect("outbox is dense");
             if segment.summary.senders.contains(&sender) {
-                if self.channels.get_link_mut(peer).request_prompt_ack(*end) {
-                    self.channels.urgent_peers.insert(peer);
+                if self.channels.get_link_mut(peer).request_exit_ack(*end) {
+                    self.channels.schedule_shared_frame(peer, self.now.monotonic);
                 }
                 return AcknowledgementStatus::Awaited;
             }

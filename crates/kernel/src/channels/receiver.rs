@@ -56,15 +56,18 @@ impl Kernel {
         for (sequence, payload) in (frame.first_sequence..u64::MAX).zip(frame.segments) {
             self.receive_segment(peer, frame.sender_epoch, sequence, payload);
         }
-        if frame.signals.needs_prompt_ack {
-            self.acknowledge_promptly(peer);
+        if frame.signals.needs_prompt_ack || frame.signals.needs_exit_ack {
+            self.acknowledge_promptly(peer, frame.signals.needs_prompt_ack);
         }
     }
 
-    fn acknowledge_promptly(&mut self, peer: ShardId) {
+    fn acknowledge_promptly(&mut self, peer: ShardId, is_urgent: bool) {
         if self.deferred.get_segment_count(peer) == 0 {
             self.channels.get_link_mut(peer).mark_foreground();
-            return self.channels.schedule_urgent_frame(peer);
+            return match is_urgent {
+                true => self.channels.schedule_urgent_frame(peer),
+                false => self.channels.schedule_shared_frame(peer, self.now.monotonic),
+            };
         }
         let end = self.get_expected_sequence(peer);
         self.channels.get_link_mut(peer).await_inbound_end(end);
