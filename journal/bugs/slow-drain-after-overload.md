@@ -10,6 +10,7 @@ refused a call, and the hub delivered 280 messages/s. The report counted 41 mill
 The few calls that the window admitted therefore waited over 100 ms for the client's I/O task on the same thread. That is a sign of overload, which kept the window at its
 minimum and so preserved the backlog. Release 0.3 has the same loop, and was run only once.
 
-**Fix.** The loop yields after each batch, as it did before the stop time.
+**Fix.** The loop yields after each batch, as it did before the stop time. `bench hub --rate 150000 --duration 15` on two CPUs shows the same fault:
+its last phase took 87 s before and 7 s after, in one run each.
 
 **Test.** `retries_after_the_stop_time_let_the_client_send_between_batches` in `crates/bench`.

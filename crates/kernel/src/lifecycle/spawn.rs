@@ -20,7 +20,7 @@ use crate::{
     quota::{Charge, SPAWN_BYTES},
     storage::{
         rows::{Component, Event, Lane, Status},
-        schema::{ComponentKey, KeyedSpawnKey, TreeMemberKey},
+        schema::{ComponentKey, DeciderKey, FreedRootKindKey, HistoryKey, KeyedSpawnKey, RestoreHookKey, StampsKey, TreeMemberKey, UsageKey},
     },
     transaction::check_limit,
     trees::Ancestry,
@@ -77,6 +77,13 @@ impl Kernel {
         let row = Component::new(Status::Spawning, arguments.module, arguments.labels);
         self.store.insert(ComponentKey(component), row);
         self.record_spawn_arrival(component, request.sender.shard);
+        // Its start and its exit would otherwise read each of these rows.
+        self.store.mark_absent(UsageKey(component));
+        self.store.mark_absent(HistoryKey(component));
+        self.store.mark_absent(StampsKey(component));
+        self.store.mark_absent(RestoreHookKey(component));
+        self.store.mark_absent(FreedRootKindKey(component));
+        self.store.mark_absent(DeciderKey(component));
         self.create_reference_tree(self.get_component_id(component));
         if let Some(ancestry) = ancestry {
             self.add_tree_member(component, ancestry);

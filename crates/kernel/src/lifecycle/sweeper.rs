@@ -126,13 +126,17 @@ impl Kernel {
     }
 
     fn remove_job(&mut self, key: SweepKey) {
-        // A terminated component's last job.
-        if let SweepKey(component, SweepPhase::Elements, WHOLE_HOLDER) = key {
-            self.retire_tree_member(component);
-            self.retain_exit_record(component);
-        }
+        let SweepKey(holder, _, incarnation) = key;
         self.store.delete(key.clone());
         self.sweeper.unregister_job(key);
+        // A terminated component's last job.
+        if incarnation == WHOLE_HOLDER
+            && !holder.is_session
+            && !self.sweeper.jobs.contains_key(&holder)
+        {
+            self.retire_tree_member(holder);
+            self.retain_exit_record(holder);
+        }
     }
 
     /// Hands everything transient of the incarnation `ended` to the sweeper.
@@ -171,6 +175,7 @@ impl Kernel {
         // The new jobs cover the ranges of the unfinished ones, except where only a job's cursor
         // tells which resolvers are rejected.
         let (rejection_count, cleanup_count) = self.count_unswept_rows(holder);
+        let had_jobs = self.sweeper.jobs.contains_key(&holder);
         for key in self.sweeper.iter_job_keys(holder).collect::<Vec<_>>() {
             if self.store.get(key.clone()).is_some_and(|job| job.rejection_cursor.is_none()) {
                 self.remove_job(key);
@@ -211,7 +216,8 @@ impl Kernel {
                 counts.durable_elements + counts.transient_elements,
             ),
         ];
-        for (phase, range, count) in jobs {
+        // The live counts are exact, but lack the rows of the unfinished jobs.
+        for (phase, range, count) in jobs.into_iter().filter(|job| had_jobs || job.2 > 0) {
             self.add_range_job(get_key(phase), range, count);
         }
     }

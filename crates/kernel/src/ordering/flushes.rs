@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use vatwork_types::{MonotonicTime, ShardId};
 
@@ -129,6 +129,8 @@ pub struct Flushes {
     requested: FxHashMap<(HolderId, FlushKind), FlushTicket>,
     /// For each terminated component without a proof.
     exit_tickets: FxHashMap<HolderId, FlushTicket>,
+    /// The components of this epoch that have ever had a dependency. The others exit without a scan.
+    dependent_components: FxHashSet<HolderId>,
     /// The promises that a message of a terminated component has moved on to, until the move has ended.
     next_dependencies: Vec<PromiseId>,
     flush_count: u64,
@@ -170,7 +172,10 @@ impl Kernel {
     fn is_flush_empty(&mut self, component: HolderId, kind: FlushKind) -> bool {
         let index = self.ordering.watches.find_index(component).filter(|index| index.is_complete());
         match (kind, index) {
-            (FlushKind::Dependencies, _) => false,
+            (FlushKind::Dependencies, _) => {
+                component.epoch == self.names.get_epoch()
+                    && !self.ordering.flushes.dependent_components.contains(&component)
+            }
             (_, None) => !self.has_watchers(component),
             (FlushKind::Watches, Some(index)) => !index.has_watches(),
             (FlushKind::SettledWatches, Some(index)) => {
@@ -198,7 +203,10 @@ impl Kernel {
             let tickets = [running.remove(&key).map(|flush| flush.ticket), requested.remove(&key)];
             tickets.iter().flatten().for_each(|ticket| self.end_ticket(ticket));
         }
-        self.ordering.flushes.exit_tickets.remove(&component);
+        // Only a component that has got its proof has an exit ticket.
+        if self.ordering.flushes.exit_tickets.remove(&component).is_some() {
+            self.ordering.flushes.dependent_components.remove(&component);
+        }
         self.ordering.watches.remove_index(component);
         for lane in Vec::from_iter(self.scheduler.iter_lanes(component)) {
             self.scheduler.release_lane(component, lane);
@@ -458,9 +466,12 @@ impl Kernel {
         }
     }
 
-    /// A message of `component` has begun to wait for `promise`.
+    /// A message or a follower of `component` has begun to wait for `promise`.
     pub(super) fn record_next_dependency(&mut self, component: HolderId, promise: PromiseId) {
         let flushes = &mut self.ordering.flushes;
+        if component.epoch == self.names.get_epoch() {
+            flushes.dependent_components.insert(component);
+        }
         if flushes.running.contains_key(&(component, FlushKind::Dependencies)) {
             flushes.next_dependencies.push(promise);
         }

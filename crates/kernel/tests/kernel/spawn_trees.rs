@@ -271,8 +271,8 @@ fn exits_of_a_tree_do_not_delay_the_proof_of_a_bystander() {
     let (mut client, growth) = start_cluster(1, u64::MAX);
     let bystander = client.spawn_service(1);
     spawn_root(&mut client, Growth { activity: Activity::Exit, ..growth });
-    client.run_for(Duration::from_millis(200));
-    assert!(client.get_statistics(1).pending_sweep_count > 10_000);
+    // Each exit has at most two jobs.
+    client.run_until(|cluster| cluster.get_statistics(1).pending_sweep_count > 2 * 2000);
     let monitor = client.submit_command(Command::Monitor { object: bystander.root.0 });
     client.call_method::<()>(
         bystander.admin,

@@ -1,5 +1,6 @@
 //! Whole trades, each with its own contract: what they cost, and that they leave nothing behind.
 
+mod costs;
 mod parties;
 
 use std::{collections::BTreeMap, time::Duration};
