@@ -30,6 +30,7 @@ open bugs.
 - [Listings and rollouts without exit records](design/component-search.md)
 - [What a connection can make a node hold](design/connection-budgets.md)
 - [Five voters for the control group](design/control-voters.md)
+- [The kernel's cost of a trade](design/cost-of-a-trade.md)
 - [The cost of flushes and reference trees at 80 shards](design/cost-of-flushes.md)
 - [What the safety changes of 0.2 cost](design/cost-of-safety.md)
 - [Costly requests of tokens that can change nothing](design/costly-requests.md)

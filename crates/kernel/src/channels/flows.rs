@@ -228,8 +228,7 @@ impl Kernel {
         kind: WindowKind,
         share: Option<Share>,
     ) -> u64 {
-        self.introduce_references(flow.peer, item);
-        self.report_sent_resolvers(flow.peer, item);
+        self.announce_item(flow.peer, item);
         let body_bytes: u64 = item.iter_bodies().map(|body| u64::from(body.byte_count)).sum();
         let byte_count = get_item_bytes(item).saturating_sub(body_bytes);
         let capacity = (kind, kind.get_capacity_bytes(self.config.flow_credit_bytes));

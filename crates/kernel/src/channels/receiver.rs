@@ -169,16 +169,14 @@ impl Kernel {
                 self.release_identity(&identity);
             }
             Item::Location(promise, report) => self.store_location(promise, report),
-            Item::WatchProbe(probe) => self.advance_probe(probe),
-            Item::ProbesLost => self.repeat_probes(),
             Item::Probe(promise, probe) => self.deliver_probe(promise, probe),
             Item::CycleSearch(search) => self.queue_garbage(Garbage::CycleSearch(search)),
-            Item::Tree(component, change) => self.receive_tree_change(peer, component, change),
-            Item::SenderQuery(component, id) => self.receive_sender_query(component, id),
-            Item::SenderAnswer(component, id, children) => {
-                self.receive_sender_answer(peer, component, id, children)
-            }
-            Item::Round(signal) => self.receive_round_signal(peer, signal),
+            Item::WatchProbe(_)
+            | Item::ProbesLost
+            | Item::Tree(..)
+            | Item::Round(_)
+            | Item::SenderQuery(..)
+            | Item::SenderAnswer(..) => self.receive_ordering_item(peer, item),
             Item::ChargeFence(session) => self.send_item(peer, Item::Charge(session, -1)),
             Item::Charge(component, delta_bytes) => {
                 self.adjust_queued_bytes(component, delta_bytes)

@@ -203,10 +203,7 @@ impl Kernel {
             watcher_count: counts.watchers,
             timer_count: counts.timers,
         };
-        let wait = self
-            .describe_sender_flush(holder)
-            .or_else(|| self.describe_wait(holder))
-            .or_else(|| self.describe_exit_wait(holder));
+        let wait = self.describe_wait(holder).or_else(|| self.describe_exit_wait(holder));
         Ok(ComponentDetails { summary, manifest, history, tables, storage, wait })
     }
 

@@ -179,8 +179,7 @@ impl Kernel {
         self.load_channels();
         self.load_delayed_results();
         self.load_settlements();
-        self.load_sender_queries();
-        self.resume_switch_scan();
+        self.load_ordering();
         self.update_alarm_task();
         self.load_sweeps();
         self.load_exit_records();

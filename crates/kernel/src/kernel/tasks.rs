@@ -50,19 +50,19 @@ impl Kernel {
             TaskKind::ExitRecords => self.run_exit_record_step(),
             TaskKind::FanOut => self.run_fan_out_step(task),
             TaskKind::FlowQueues => self.run_flow_step(),
-            TaskKind::Flushes => self.run_flush_step(task.owner),
+            TaskKind::Flushes
+            | TaskKind::ReferenceTrees
+            | TaskKind::SenderQueries
+            | TaskKind::SwitchScan => self.run_ordering_step(task),
             TaskKind::Frames(source) => self.run_frame_step(source),
             TaskKind::Garbage => self.run_garbage_step(),
             TaskKind::HeldTimers => self.run_held_timer_step(task.owner),
             TaskKind::Modules => self.run_module_step(),
-            TaskKind::ReferenceTrees => self.run_reference_tree_step(),
             TaskKind::Rejections => self.run_rejection_step(),
             TaskKind::Requests => self.run_request_step(task.owner),
             TaskKind::RestoreHookScan => self.run_restore_hook_step(),
-            TaskKind::SenderQueries => self.run_sender_query_step(),
             TaskKind::SessionReview => self.run_session_review_step(),
             TaskKind::Settlements => self.run_settlement_step(task.owner),
-            TaskKind::SwitchScan => self.run_switch_scan_step(),
             TaskKind::Sweep => self.run_sweep_step(task),
             TaskKind::TreeScan => self.run_tree_scan_step(),
         }

@@ -20,7 +20,10 @@ use crate::{
     quota::{Charge, SPAWN_BYTES},
     storage::{
         rows::{Component, Event, Lane, Status},
-        schema::{ComponentKey, DeciderKey, FreedRootKindKey, HistoryKey, KeyedSpawnKey, RestoreHookKey, StampsKey, TreeMemberKey, UsageKey},
+        schema::{
+            ComponentKey, DeciderKey, FreedRootKindKey, HistoryKey, KeyedSpawnKey, RestoreHookKey,
+            StampsKey, TreeMemberKey, UsageKey,
+        },
     },
     transaction::check_limit,
     trees::Ancestry,

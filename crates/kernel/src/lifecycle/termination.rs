@@ -42,9 +42,8 @@ impl Kernel {
         self.store_rollout_exit(component, self.activity.has_incarnation_delivery(component));
         self.lifecycle.failed_migrations.remove(&component);
         self.mark_trapped_watcher(component);
-        self.dissolve_reference_tree(self.get_component_id(component));
         self.sweep_holder(component);
-        self.discard_flushes(component);
+        self.end_ordering(component, false);
     }
 
     /// Issues the proof if every peer has acknowledged the component's messages and results.
@@ -114,7 +113,7 @@ impl Kernel {
         {
             *has_proof = true;
         }
-        self.discard_flushes(holder);
+        self.end_ordering(holder, true);
         self.scheduler.wake_component(holder);
         let component = self.get_component_id(holder);
         let proof = Value::from_slot(self.get_proof(holder));

@@ -149,7 +149,7 @@ pub(super) fn get_flush_task(component: HolderId) -> Task {
 impl Kernel {
     /// The ticket ends once each watch of `component` whose promise is decided now has been served. That calls
     /// `resume_held_timers`, unless the ticket has ended already.
-    pub(crate) fn request_watch_flush(&mut self, component: HolderId) -> FlushTicket {
+    pub(super) fn request_watch_flush(&mut self, component: HolderId) -> FlushTicket {
         self.request_flush(component, FlushKind::Watches)
     }
 
@@ -197,7 +197,7 @@ impl Kernel {
     }
 
     /// Ends every wait of a component that has terminated, or that has got its proof since.
-    pub(crate) fn discard_flushes(&mut self, component: HolderId) {
+    pub(super) fn discard_flushes(&mut self, component: HolderId) {
         for key in FLUSH_KINDS.map(|kind| (component, kind)) {
             let Flushes { running, requested, .. } = &mut self.ordering.flushes;
             let tickets = [running.remove(&key).map(|flush| flush.ticket), requested.remove(&key)];
@@ -215,7 +215,7 @@ impl Kernel {
     }
 
     /// Sends every probe again, because a shard that has lost its state may have had it.
-    pub(crate) fn repeat_probes(&mut self) {
+    pub(super) fn repeat_probes(&mut self) {
         let mut components = BTreeSet::new();
         for (&(component, _), flush) in &mut self.ordering.flushes.running {
             flush
@@ -227,7 +227,7 @@ impl Kernel {
         components.into_iter().for_each(|component| self.wake_task(get_flush_task(component)));
     }
 
-    pub(crate) fn run_flush_step(&mut self, component: HolderId) -> TaskState {
+    pub(super) fn run_flush_step(&mut self, component: HolderId) -> TaskState {
         while FLUSH_KINDS.map(|kind| self.advance_flush(component, kind)).contains(&true) {
             if !self.has_step_budget() {
                 return TaskState::Ready;

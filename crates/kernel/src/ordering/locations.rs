@@ -110,7 +110,7 @@ impl Kernel {
     }
 
     /// Reports the `location` of a resolver that stays in its row. Repeating the call is harmless.
-    pub(crate) fn report_stored_resolver(&mut self, resolver: Resolver, location: Location) {
+    pub(super) fn report_stored_resolver(&mut self, resolver: Resolver, location: Location) {
         // The entry of a retried call's resolver does not show that it waits for an attempt.
         let location = match (location, self.find_current_attempt(resolver.promise)) {
             (Location::HeldIn(_), Some(attempt)) => Location::WaitsFor(attempt),

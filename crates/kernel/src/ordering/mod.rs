@@ -6,6 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `dispatch` | Passes items, tasks and terminations to the modules below. |
 //! | [`locations`] | Where the resolver of each unsettled promise is. |
 //! | [`probes`] | Finds out whether a promise is decided. |
 //! | `watches` | Indexes a component's unserved watches and incomplete joins. |
@@ -17,6 +18,7 @@
 //! | `timer_flushes` | Runs both flushes for a component's due timers. |
 //! | `switch_scan` | Reports what format version 3 has stored. |
 
+mod dispatch;
 pub mod exits;
 pub mod flushes;
 pub mod held_results;

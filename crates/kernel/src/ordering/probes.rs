@@ -122,7 +122,7 @@ impl WatchProbe {
 
 impl Kernel {
     /// Takes `probe` as far as it gets in this shard.
-    pub(crate) fn advance_probe(&mut self, mut probe: Box<WatchProbe>) {
+    pub(super) fn advance_probe(&mut self, mut probe: Box<WatchProbe>) {
         let mut record_count = 0;
         while probe.get_destination() == self.shard {
             probe.leg = match probe.leg {

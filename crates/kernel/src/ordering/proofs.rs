@@ -499,13 +499,10 @@ impl Kernel {
         )
     }
 
-    /// Says what a proof, an ordered timer or the exit of `component` waits for.
-    pub(crate) fn describe_wait(&mut self, component: HolderId) -> Option<String> {
-        self.describe_flush(component).or_else(|| {
-            let name = self.ordering.watches.find_awaited_join(component)?;
-            let handler = self.store.get(WatcherKey(component, name))?.handler;
-            let handler = get_schema_name(&self.store.get_component(component).schemas, handler);
-            Some(format!("the incomplete join with handler={handler} and name={name}"))
-        })
+    pub(super) fn describe_awaited_join(&mut self, component: HolderId) -> Option<String> {
+        let name = self.ordering.watches.find_awaited_join(component)?;
+        let handler = self.store.get(WatcherKey(component, name))?.handler;
+        let handler = get_schema_name(&self.store.get_component(component).schemas, handler);
+        Some(format!("the incomplete join with handler={handler} and name={name}"))
     }
 }

@@ -60,7 +60,7 @@ impl Kernel {
         self.ordering.sender_flushes.flushes.get(&component)?.awaited_shards.first().copied()
     }
 
-    pub(crate) fn describe_sender_flush(&self, component: HolderId) -> Option<String> {
+    pub(super) fn describe_sender_flush(&self, component: HolderId) -> Option<String> {
         let shard = self.find_awaited_sender(component)?;
         Some(format!("shard={shard}, whose messages a due timer must follow"))
     }
@@ -92,7 +92,7 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn receive_sender_answer(
+    pub(super) fn receive_sender_answer(
         &mut self,
         peer: ShardId,
         component: HolderId,
@@ -110,7 +110,7 @@ impl Kernel {
     }
 
     /// Follows the loading of settlements.
-    pub(crate) fn load_sender_queries(&mut self) {
+    pub(super) fn load_sender_queries(&mut self) {
         for SenderQueryKey(component) in self.store.load_table() {
             self.ordering
                 .sender_flushes
@@ -121,14 +121,14 @@ impl Kernel {
     }
 
     /// A host runs one flush of `component` at a time, so this query replaces an unanswered one.
-    pub(crate) fn receive_sender_query(&mut self, component: ComponentId, id: SenderFlushId) {
+    pub(super) fn receive_sender_query(&mut self, component: ComponentId, id: SenderFlushId) {
         *self.store.get_slot(SenderQueryKey(component)) = Some(id);
         let cascade_end = self.settlements.seal_origins();
         self.ordering.sender_flushes.cascade_ends.insert(component, cascade_end);
         self.answer_sender_query(component, cascade_end);
     }
 
-    pub(crate) fn run_sender_query_step(&mut self) -> TaskState {
+    pub(super) fn run_sender_query_step(&mut self) -> TaskState {
         for (component, cascade_end) in self.ordering.sender_flushes.cascade_ends.clone() {
             self.answer_sender_query(component, cascade_end);
         }

@@ -30,7 +30,7 @@ const PAGE_ROW_COUNT: usize = 32;
 pub(super) struct SwitchScan(Vec<KeyRange>);
 
 impl Kernel {
-    pub(crate) fn resume_switch_scan(&mut self) {
+    pub(super) fn resume_switch_scan(&mut self) {
         if self.store.get(OrderingSwitchKey(())).is_some_and(|switch| !switch.has_all_dependencies)
         {
             self.ordering.switch_scan = Some(SwitchScan(vec![
@@ -46,7 +46,7 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn run_switch_scan_step(&mut self) -> TaskState {
+    pub(super) fn run_switch_scan_step(&mut self) -> TaskState {
         while let Some(SwitchScan(mut ranges)) = self.ordering.switch_scan.take() {
             let Some(range) = ranges.last_mut() else {
                 self.finish_dependency_scan();
@@ -144,7 +144,7 @@ impl Kernel {
     }
 
     /// `item` is about to enter the channel to `peer`.
-    pub(crate) fn report_sent_resolvers(&mut self, peer: ShardId, item: &Item) {
+    pub(super) fn report_sent_resolvers(&mut self, peer: ShardId, item: &Item) {
         if self.ordering.switch_scan.is_some() {
             self.report_stored_message(item.get_message(), peer);
         }

@@ -128,7 +128,7 @@ impl Kernel {
     }
 
     /// Must precede `item` in the channel to `peer`.
-    pub(crate) fn introduce_references(&mut self, peer: ShardId, item: &Item) {
+    pub(super) fn introduce_references(&mut self, peer: ShardId, item: &Item) {
         for component in item.iter_slots().filter_map(Identity::get_receiver) {
             if self.get_location(component) != peer {
                 self.open_pair(component, peer);
@@ -175,7 +175,7 @@ impl Kernel {
     }
 
     /// A terminated component has no timers, so its references need no tree.
-    pub(crate) fn dissolve_reference_tree(&mut self, component: ComponentId) {
+    pub(super) fn dissolve_reference_tree(&mut self, component: ComponentId) {
         let key = self.get_node_key(component);
         let Some(TreeNode { children, open_receivers: mut peers, .. }) = self.store.remove(key)
         else {
@@ -190,7 +190,7 @@ impl Kernel {
 
     /// After a `Dissolve`, a change can meet no node, or one that a late `Introduce` has created. Another
     /// `Dissolve` follows that `Introduce`.
-    pub(crate) fn receive_tree_change(
+    pub(super) fn receive_tree_change(
         &mut self,
         peer: ShardId,
         component: ComponentId,

@@ -134,7 +134,7 @@ impl Kernel {
         self.restart_sender_flushes();
     }
 
-    pub(crate) fn receive_round_signal(&mut self, peer: ShardId, signal: RoundSignal) {
+    pub(in crate::ordering) fn receive_round_signal(&mut self, peer: ShardId, signal: RoundSignal) {
         let current_round = self.get_registration_round();
         match signal {
             RoundSignal::Begin(round) => {

@@ -145,7 +145,7 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn run_reference_tree_step(&mut self) -> TaskState {
+    pub(in crate::ordering) fn run_reference_tree_step(&mut self) -> TaskState {
         let mut has_scanned = false;
         while let Some(progress) = self.advance_tree_work() {
             has_scanned |= matches!(progress, Progress::Scan);

@@ -5,7 +5,11 @@ use super::*;
 /// The contract is in shard 2, and each escrow in a shard of its own.
 fn create_remote_order(exchange: &mut Exchange) -> impl Fn() -> Order + use<> {
     let escrows = [3, 4].map(|shard| exchange.spawn_escrow(shard));
-    move || Order { trade: Trade { escrows, is_confirmed: true }, contract_shard: 2, spawn_key: None }
+    move || Order {
+        trade: Trade { escrows, is_confirmed: true },
+        contract_shard: 2,
+        spawn_key: None,
+    }
 }
 
 /// Runs one trade, while the hub's shard calls a component in each other one every `call_interval` rounds.
@@ -32,7 +36,9 @@ fn measure_exit(call_interval: Option<u64>, has_trade: bool) -> (u64, u64) {
             request_id = Some(exchange.start_trade(create_order()));
         }
         let client = &mut exchange.client;
-        std::mem::take(&mut client.frames).into_iter().for_each(|frame| client.deliver_frame(frame));
+        std::mem::take(&mut client.frames)
+            .into_iter()
+            .for_each(|frame| client.deliver_frame(frame));
         for shard in 1..=SHARD_COUNT {
             let previous_count = client.traffic.commit_count;
             client.run_slice(shard);
@@ -41,7 +47,8 @@ fn measure_exit(call_interval: Option<u64>, has_trade: bool) -> (u64, u64) {
         }
         client.advance_time(ROUND_TIME);
         let is_decided = request_id.is_some_and(|id| client.find_final_response(id).is_some());
-        proof_round_count += u64::from(is_decided && count_proofs(client) < initial_proof_count + 2);
+        proof_round_count +=
+            u64::from(is_decided && count_proofs(client) < initial_proof_count + 2);
     }
     (commit_count, proof_round_count)
 }
@@ -78,7 +85,8 @@ fn exit_writes_and_scans_nothing_for_the_tables_that_its_component_has_not_used(
     let create_order = create_remote_order(&mut exchange);
     let [_, read_count] = [(); 2].map(|()| {
         let state = exchange.client.get_shard(2).state.clone();
-        let (previous_count, request_id) = (state.read_count.get(), exchange.start_trade(create_order()));
+        let (previous_count, request_id) =
+            (state.read_count.get(), exchange.start_trade(create_order()));
         exchange.wait_for_decision(request_id);
         // Its last messages, its deadline and its reference table.
         assert_eq!(exchange.client.get_statistics(2).pending_sweep_count, 3);
