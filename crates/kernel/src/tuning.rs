@@ -34,7 +34,10 @@ pub const CLASS_COST_FACTORS: [u64; 4] = [1, 4, 12, 12];
 
 /// The most rejections of an upgrade that are not delivered, or whose retries are not served. At
 /// 100,000 retries/s it covers a round trip of 80 ms to the waiters.
-pub const RETRY_WINDOW_LENGTH: u64 = 8192;
+pub const MAX_RETRY_WINDOW_LENGTH: u64 = 8192;
+/// The window starts at this length, and grows while fewer retries than the target are queued.
+pub const MIN_RETRY_WINDOW_LENGTH: u64 = 4 * REJECTION_PAGE_LENGTH;
+pub const TARGET_RETRY_QUEUE_LENGTH: u64 = 3 * REJECTION_PAGE_LENGTH;
 /// How long the window waits for a shard that delivers none, or for a component that serves none.
 /// Background frames can wait for 60 ms in each direction.
 pub const RETRY_STALL_TIMEOUT: Duration = Duration::from_millis(150);
@@ -42,7 +45,7 @@ pub const RETRY_STALL_TIMEOUT: Duration = Duration::from_millis(150);
 pub const REJECTION_PAGE_LENGTH: u64 = 64;
 
 // Many shards get their pages at the same time.
-const _: () = assert!(RETRY_WINDOW_LENGTH >= 64 * REJECTION_PAGE_LENGTH);
+const _: () = assert!(MAX_RETRY_WINDOW_LENGTH >= 64 * REJECTION_PAGE_LENGTH);
 /// Admission refuses a method for at most this long before it lets a call measure its queues again.
 pub const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(1);
 /// For how long an entry point whose work has reached an overloaded queue is expected to do so again.

@@ -17,13 +17,13 @@ use crate::{
     channels::frame::Item,
     identity::HolderId,
     scheduler::{Task, TaskKind, TaskState, WorkClass},
-    tuning::{RETRY_WINDOW_LENGTH, STEP_TIME_NS},
+    tuning::{MAX_RETRY_WINDOW_LENGTH, STEP_TIME_NS},
 };
 
 /// A deferrable segment ends at this length, so that one step can deliver all of its retries.
 pub const MAX_DEFERRABLE_SEGMENT_LENGTH: u64 = 16;
 /// Bounds the memory for any number of peers and of upgraded components.
-const MAX_DEFERRED_ITEM_COUNT: u64 = 4 * RETRY_WINDOW_LENGTH;
+const MAX_DEFERRED_ITEM_COUNT: u64 = 4 * MAX_RETRY_WINDOW_LENGTH;
 
 struct DeferredSegment {
     arrival_number: u64,

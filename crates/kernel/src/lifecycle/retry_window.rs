@@ -3,7 +3,10 @@
 //! A rejection takes a slot of a window until its waiter's shard returns a receipt for it. The retry
 //! that travels with that receipt takes one until it is served. So waiters are told as fast as both
 //! sides can serve them, whatever their speed and their load. A side that makes no progress for
-//! [`RETRY_STALL_TIMEOUT`] holds no slots. See `journal/design/rejection-receipts.md`.
+//! [`RETRY_STALL_TIMEOUT`] holds no slots.
+//!
+//! The window is only as long as keeps the component busy: each receipt lengthens it while few retries
+//! are queued, and otherwise shortens it. See `journal/design/rejection-receipts.md`.
 
 use rustc_hash::FxHashMap;
 use vatwork_types::{MonotonicTime, ShardId};
@@ -12,7 +15,7 @@ use crate::{
     Kernel,
     identity::HolderId,
     scheduler::{Task, TaskKind, WorkClass},
-    tuning::{REJECTION_PAGE_LENGTH, RETRY_STALL_TIMEOUT, RETRY_WINDOW_LENGTH},
+    tuning::{MAX_RETRY_WINDOW_LENGTH, MIN_RETRY_WINDOW_LENGTH, REJECTION_PAGE_LENGTH, RETRY_STALL_TIMEOUT, TARGET_RETRY_QUEUE_LENGTH},
 };
 
 /// The rejections that one shard has yet to deliver.
@@ -28,8 +31,11 @@ struct Destination {
 #[derive(Default)]
 struct RetryWindow {
     destinations: FxHashMap<ShardId, Destination>,
-    /// The sum of their slots.
+    /// The sum of their slots, and the most that one has.
     rejection_count: u64,
+    largest_count: u64,
+    /// What the length exceeds its minimum by.
+    added_length: u64,
     /// The retries in the inbox. It lacks those that were queued before the window existed.
     inbox_count: u64,
     /// When a retry was last served, or none was queued.
@@ -40,16 +46,23 @@ struct RetryWindow {
 }
 
 impl RetryWindow {
-    /// The free slots, unless they are too few for a page. `deferred_count` retries wait in segments.
-    fn find_credit(&mut self, now: MonotonicTime, deferred_count: u64) -> Option<u64> {
+    /// The slots of the queued retries, of which `deferred_count` wait in segments.
+    fn count_retry_slots(&mut self, now: MonotonicTime, deferred_count: u64) -> u64 {
         let queued_count = self.inbox_count + deferred_count;
         if queued_count == 0 {
             self.service_time = now;
         }
         // A suspended component must not hold its waiters.
-        let is_serving = now < self.service_time + RETRY_STALL_TIMEOUT;
-        let used_count = self.rejection_count + if is_serving { queued_count } else { 0 };
-        let free_count = RETRY_WINDOW_LENGTH.saturating_sub(used_count);
+        if now < self.service_time + RETRY_STALL_TIMEOUT { queued_count } else { 0 }
+    }
+
+    /// The free slots, unless they are too few for a page.
+    fn find_credit(&mut self, now: MonotonicTime, deferred_count: u64) -> Option<u64> {
+        let used_count = self.rejection_count + self.count_retry_slots(now, deferred_count);
+        // One slow shard takes at most half of a short window, so that the others proceed.
+        let length = MIN_RETRY_WINDOW_LENGTH + self.added_length;
+        let length = length + self.largest_count.saturating_sub(length / 2);
+        let free_count = length.min(MAX_RETRY_WINDOW_LENGTH).saturating_sub(used_count);
         (free_count >= REJECTION_PAGE_LENGTH).then_some(free_count)
     }
 
@@ -61,7 +74,22 @@ impl RetryWindow {
                 destination.is_stalled = true;
             }
         }
+        self.update_largest_count();
         self.review_time = now + RETRY_STALL_TIMEOUT / 4;
+    }
+
+    fn update_largest_count(&mut self) {
+        let counts = self.destinations.values().map(|destination| destination.slot_count);
+        self.largest_count = counts.max().unwrap_or(0);
+    }
+
+    /// A receipt for `count` rejections has arrived, while retries hold `retry_count` slots.
+    fn adjust_length(&mut self, count: u64, retry_count: u64) {
+        let max_added_length = MAX_RETRY_WINDOW_LENGTH - MIN_RETRY_WINDOW_LENGTH;
+        self.added_length = match retry_count < TARGET_RETRY_QUEUE_LENGTH {
+            true => (self.added_length + count.div_ceil(2)).min(max_added_length),
+            false => self.added_length.saturating_sub(count.div_ceil(2)),
+        };
     }
 
     fn add_rejections(&mut self, now: MonotonicTime, shard: ShardId, count: u64) {
@@ -72,6 +100,7 @@ impl RetryWindow {
         if !destination.is_stalled {
             destination.slot_count += count;
             self.rejection_count += count;
+            self.largest_count = self.largest_count.max(destination.slot_count);
         }
     }
 
@@ -82,6 +111,9 @@ impl RetryWindow {
         let slot_count = destination.slot_count - count;
         *destination = Destination { slot_count, progress_time: now, is_stalled: false };
         self.rejection_count -= count;
+        if slot_count + count == self.largest_count {
+            self.update_largest_count();
+        }
     }
 }
 
@@ -117,7 +149,12 @@ impl Kernel {
 
     /// `shard` has delivered `count` rejections of `component`. Their retries are queued here, or follow.
     pub(crate) fn record_receipt(&mut self, component: HolderId, shard: ShardId, count: u64) {
-        self.update_retry_window(component, |window, now| window.add_receipt(now, shard, count));
+        let deferred_count = self.deferred.count_messages(component);
+        self.update_retry_window(component, |window, now| {
+            window.add_receipt(now, shard, count);
+            let retry_count = window.count_retry_slots(now, deferred_count);
+            window.adjust_length(count, retry_count);
+        });
     }
 
     /// The inbox of `component` has gained `delta` retries.
@@ -160,9 +197,10 @@ mod tests {
 
     fn create_full_window() -> RetryWindow {
         let mut window = RetryWindow::default();
-        assert_eq!(window.find_credit(START, 0), Some(RETRY_WINDOW_LENGTH));
+        window.adjust_length(2 * MAX_RETRY_WINDOW_LENGTH, 0);
+        assert_eq!(window.find_credit(START, 0), Some(MAX_RETRY_WINDOW_LENGTH));
         for shard in SHARDS {
-            window.add_rejections(START, shard, RETRY_WINDOW_LENGTH / 2);
+            window.add_rejections(START, shard, MAX_RETRY_WINDOW_LENGTH / 2);
         }
         window
     }
@@ -176,10 +214,10 @@ mod tests {
         let now = START + RETRY_STALL_TIMEOUT;
         window.release_stalled_destinations(now);
         window.add_rejections(now, silent, 1000);
-        assert_eq!(window.find_credit(now, 0), Some(RETRY_WINDOW_LENGTH / 2 + 1));
+        assert_eq!(window.find_credit(now, 0), Some(MAX_RETRY_WINDOW_LENGTH / 2 + 1));
         window.add_receipt(now, silent, 64);
         window.add_rejections(now, silent, 1);
-        assert_eq!(window.find_credit(now, 0), Some(RETRY_WINDOW_LENGTH / 2));
+        assert_eq!(window.find_credit(now, 0), Some(MAX_RETRY_WINDOW_LENGTH / 2));
     }
 
     #[test]

@@ -285,6 +285,18 @@ fn unserved_retries_stay_within_the_window_and_are_not_stored() {
 }
 
 #[test]
+fn storm_keeps_only_as_many_rejections_outstanding_as_keep_the_hub_busy() {
+    let mut storm = Storm::with_waiters(Wait::Hold, true, get_even_shard);
+    storm.upgrade_hub();
+    storm.client.run_until(|cluster| {
+        let statistics = cluster.get_statistics(HUB_SHARD);
+        let outstanding_count = statistics.upgrade_rejection_count - statistics.retry_count;
+        assert!(outstanding_count <= RETRY_WINDOW_LENGTH / 8, "count={outstanding_count}");
+        statistics.retry_count == WAITER_COUNT
+    });
+}
+
+#[test]
 fn rejections_are_queued_no_faster_than_a_shard_with_short_slices_delivers_them() {
     for (wait, shard) in [(Wait::Hold, 3), (Wait::Share, 3), (Wait::Hold, HUB_SHARD)] {
         let mut storm = Storm::new();
