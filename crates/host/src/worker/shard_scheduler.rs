@@ -13,11 +13,11 @@ use vatwork_types::{
 
 /// A slice has a fixed cost of a few microseconds.
 const MIN_SLICE_BUDGET: Duration = Duration::from_micros(100);
-/// While foreground work is left over from each turn, background work gets this much of one.
-const YIELDING_BUDGET: Duration = Duration::from_micros(100);
-/// After that much continuous foreground work it gets its usual share again, because a lasting
-/// overload also produces garbage.
-const MAX_YIELD_DURATION: Duration = Duration::from_secs(10);
+/// An input that arrives during background work waits for about this long.
+const BACKGROUND_SLICE_BUDGET: Duration = Duration::from_micros(200);
+/// Background work yields until it is this far behind its share, which takes 10 s of saturation. It
+/// cannot yield for ever, because foreground work also produces garbage.
+const MAX_BACKGROUND_DEFICIT: Duration = Duration::from_millis(2700);
 
 /// What the scheduler needs of a [`Leader`](super::leader::Leader).
 pub trait SliceRunner {
@@ -35,8 +35,11 @@ pub struct ShardScheduler {
     background_debt: Duration,
     /// Whether the previous turn used its whole foreground budget.
     was_turn_full: bool,
-    /// The foreground cost of the latest full turns in a row.
-    saturation_duration: Duration,
+    /// How much less than its share background work has had since it last ran out.
+    background_deficit: Duration,
+    /// Whether this turn began with outputs, and whether the previous one skipped background work.
+    has_outputs: bool,
+    has_yielded: bool,
 }
 
 impl ShardScheduler {
@@ -44,6 +47,7 @@ impl ShardScheduler {
     /// ends, so on a saturated thread the acknowledgements and results that are ready get a turn of
     /// their own. See `journal/design/isolation-simulation.md`.
     pub fn begin_turn(&mut self, has_outputs: bool) -> bool {
+        self.has_outputs = has_outputs;
         !(mem::take(&mut self.was_turn_full) && has_outputs)
     }
 
@@ -57,16 +61,26 @@ impl ShardScheduler {
         let cost =
             share_budget(&mut self.foreground, leaders, read_clock, turn.foreground, create_budget);
         self.was_turn_full = cost >= turn.foreground;
-        self.saturation_duration += cost;
         if !self.was_turn_full {
-            (self.background_debt, self.saturation_duration) = Default::default();
+            self.background_debt = Duration::ZERO;
         }
-        let is_yielding = self.was_turn_full && self.saturation_duration < MAX_YIELD_DURATION;
-        let share = if is_yielding { YIELDING_BUDGET } else { turn.background };
+        self.background_deficit += cost.mul_f64(turn.background.div_duration_f64(turn.foreground));
+        let is_starved = self.background_deficit >= MAX_BACKGROUND_DEFICIT;
+        // A proposal or an output leaves when the turn ends, so background work waits for the next one.
+        let is_awaited = self.has_outputs || !cost.is_zero();
+        self.has_yielded = is_awaited && !self.has_yielded && !is_starved;
+        if self.has_yielded {
+            return;
+        }
+        let share = if is_starved { turn.background } else { BACKGROUND_SLICE_BUDGET };
         let budget = share.saturating_sub(self.background_debt);
         let create_budget = |background| SliceBudget { background, ..none };
         let cost = share_budget(&mut self.background, leaders, read_clock, budget, create_budget);
         self.background_debt = (self.background_debt + cost).saturating_sub(share);
+        self.background_deficit = match cost < budget {
+            true => Duration::ZERO,
+            false => self.background_deficit.saturating_sub(cost),
+        };
     }
 }
 
@@ -162,7 +176,7 @@ mod tests {
     fn busy_shards_get_equal_time_and_background_work_its_share_whatever_the_steps_cost() {
         let mut shards = create_shards(&[[5, 0], [250, 0], [0, 10], [0, 4000]]);
         let mut scheduler =
-            ShardScheduler { saturation_duration: MAX_YIELD_DURATION, ..Default::default() };
+            ShardScheduler { background_deficit: 2 * MAX_BACKGROUND_DEFICIT, ..Default::default() };
         (0..2000).for_each(|_| scheduler.run_slices(&mut shards, &read_clock));
         let SliceBudget { foreground, background } = SliceBudget::TURN;
         for (shard, budget) in shards.values().zip([foreground, foreground, background, background])
@@ -183,8 +197,19 @@ mod tests {
             }
             100.0 * shards[&ShardId(1)].total_costs[1].div_duration_f64(duration)
         };
-        assert_eq!(measure_background_percent(MAX_YIELD_DURATION).round(), 7.0);
-        assert_eq!(measure_background_percent(MAX_YIELD_DURATION).round(), 33.0);
+        let percents = [10, 10].map(|seconds| measure_background_percent(Duration::from_secs(seconds)));
+        assert_eq!(percents.map(f64::round), [7.0, 33.0]);
+    }
+
+    #[test]
+    fn turn_with_outputs_runs_no_background_work_unless_the_previous_one_ran_none() {
+        let (mut shards, mut scheduler) = (create_shards(&[[0, 10]]), ShardScheduler::default());
+        let costs_us = [false, true, false, true, true].map(|has_outputs| {
+            scheduler.begin_turn(has_outputs);
+            scheduler.run_slices(&mut shards, &read_clock);
+            mem::take(&mut shards.get_mut(&ShardId(0)).unwrap().total_costs[1]).as_micros()
+        });
+        assert_eq!(costs_us, [200, 0, 200, 0, 200]);
     }
 
     #[test]
