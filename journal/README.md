@@ -96,6 +96,7 @@ open bugs.
 - [Planted bugs](design/planted-bugs.md)
 - [Cycles of promises](design/promise-cycles.md)
 - [Ordering termination proofs by flushes](design/proof-flushes.md)
+- [What delays a call during a storm at 80 shards](design/quiet-upgrades.md)
 - [Driving raft-rs without ticks](design/raft-without-ticks.md)
 - [Checking upgrades against the layouts of live records](design/record-layouts.md)
 - [Recounting in bounded memory](design/recount.md)

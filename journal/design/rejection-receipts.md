@@ -18,7 +18,7 @@ The kernel test `foreground_traffic_neither_applies_a_slow_shards_rejections_nor
   The rejections of a shared promise's followers travel as pages too, which the receiver merges.
 - **Each step returns a receipt.** The hub frees a slot when the receipt arrives, and counts the retry from then until it is served. A waiter that does not retry therefore needs no timeout.
 - **A shard without a receipt for 150 ms holds no slots.** Its pages are then sent freely, which costs it one row for 64 promises.
-- **While every turn leaves foreground work over, background work gets 0.1 ms of a turn instead of 0.5,** for up to 10 s.
+- **While every turn leaves foreground work over, background work gets 0.1 ms of a turn instead of 0.5,** for up to 10 s. [A later rule](quiet-upgrades.md) includes this one.
 
 ## Rejected
 

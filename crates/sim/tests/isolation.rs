@@ -54,6 +54,31 @@ fn hub_upgrade_after_the_silent_loss_of_a_leader_stalls_no_call_for_300_ms() {
     }
 }
 
+/// Returns the highest ratio of a bystander's slowest call to its own slowest one before the offence.
+fn measure_slowdown(offence: Offence) -> f64 {
+    let measure_seed = |seed| {
+        let report = run_offence(offence, seed, 1);
+        println!("offence={offence:?} seed={seed} {report:#}");
+        assert_eq!(report.list_violations(), [""; 0]);
+        let factors = (report.bystanders.iter())
+            .map(|bystander| bystander.max_latency.div_duration_f64(bystander.quiet_latency));
+        factors.fold(0.0, f64::max)
+    };
+    (0..SEED_COUNT).map(measure_seed).fold(0.0, f64::max)
+}
+
+#[test]
+fn upgrade_at_most_doubles_the_slowest_call_of_each_kind() {
+    let factor = measure_slowdown(Offence::ServingHubUpgrade);
+    assert!(factor <= 2.0, "factor={factor}");
+}
+
+#[test]
+fn timers_of_an_upgraded_hub_pull_only_a_short_queue_of_retries_ahead() {
+    let factor = measure_slowdown(Offence::ServingHubUpgradeWithTimers);
+    assert!(factor <= 4.0, "factor={factor}");
+}
+
 /// For a known issue, which only some seeds show. Once it is fixed, move the offence to the list above.
 fn expect_violation(offence: Offence) {
     let has_violation = |seed| !run_offence(offence, seed, 1).list_violations().is_empty();

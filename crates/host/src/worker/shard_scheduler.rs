@@ -197,7 +197,8 @@ mod tests {
             }
             100.0 * shards[&ShardId(1)].total_costs[1].div_duration_f64(duration)
         };
-        let percents = [10, 10].map(|seconds| measure_background_percent(Duration::from_secs(seconds)));
+        let percents =
+            [10, 10].map(|seconds| measure_background_percent(Duration::from_secs(seconds)));
         assert_eq!(percents.map(f64::round), [7.0, 33.0]);
     }
 

@@ -6,7 +6,7 @@
 //! [`RETRY_STALL_TIMEOUT`] holds no slots.
 //!
 //! The window is only as long as keeps the component busy: each receipt lengthens it while few retries
-//! are queued, and otherwise shortens it. See `journal/design/rejection-receipts.md`.
+//! are queued, and otherwise shortens it. See `journal/design/{rejection-receipts,quiet-upgrades}.md`.
 
 use rustc_hash::FxHashMap;
 use vatwork_types::{MonotonicTime, ShardId};
@@ -15,7 +15,10 @@ use crate::{
     Kernel,
     identity::HolderId,
     scheduler::{Task, TaskKind, WorkClass},
-    tuning::{MAX_RETRY_WINDOW_LENGTH, MIN_RETRY_WINDOW_LENGTH, REJECTION_PAGE_LENGTH, RETRY_STALL_TIMEOUT, TARGET_RETRY_QUEUE_LENGTH},
+    tuning::{
+        MAX_RETRY_WINDOW_LENGTH, MIN_RETRY_WINDOW_LENGTH, REJECTION_PAGE_LENGTH,
+        RETRY_STALL_TIMEOUT, TARGET_RETRY_QUEUE_LENGTH,
+    },
 };
 
 /// The rejections that one shard has yet to deliver.

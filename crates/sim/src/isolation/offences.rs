@@ -40,6 +40,10 @@ pub enum Offence {
     HubUpgrade,
     /// The upgrade of a hub whose waiters share one promise.
     SharedPromiseUpgrade,
+    /// Only the upgrade of a hub with few or many waiters, while clients call it.
+    ServingHubUpgrade,
+    /// The same, and the hub sets an ordered timer every 2 ms, which follows its queued retries.
+    ServingHubUpgradeWithTimers,
     /// A hub's upgrade while another shard saturates that of its waiters.
     HubUpgradeUnderFlood,
     /// Thousands of descendants are spawned, and then terminated together.
@@ -77,6 +81,10 @@ impl Offence {
             Self::SharedResult => share_result(scenario),
             Self::HubUpgrade => upgrade_hub(scenario, HoldCall),
             Self::SharedPromiseUpgrade => upgrade_hub(scenario, FollowSharedPromise),
+            Self::ServingHubUpgrade => upgrade_serving_hub(scenario, Vec::new()),
+            Self::ServingHubUpgradeWithTimers => {
+                upgrade_serving_hub(scenario, vec![SetTimer { delay_us: 1000, script: Vec::new() }])
+            }
             Self::HubUpgradeUnderFlood => upgrade_hub_under_flood(scenario),
             Self::SpawnTree => spawn_tree(scenario),
             Self::Timers => set_timers(scenario),
@@ -161,7 +169,7 @@ fn call_in_batch(scenario: &mut Scenario) -> StageResult {
     let window = scenario.choose_value("window", &[300, 1000, 3000]);
     let time_us = scenario.choose_value("delivery_us", &[200, 1000]);
     let count = (scenario.choose_count("total_ms", 1000..=1500) * 1000).div_ceil(window * time_us);
-    scenario.add_bystander("offender's other method", offender);
+    scenario.add_bystander("offender's other method", offender, Vec::new());
     scenario.begin_offence();
     let call = Call { targets: vec![worker], script: create_work(time_us), count };
     scenario.run_script(offender, vec![Repeat { count: window, script: vec![call] }])?;
@@ -267,6 +275,25 @@ pub(super) fn upgrade_hub_after_failover(scenario: &mut Scenario) -> StageResult
     scenario.run_for(Duration::from_millis(100));
     scenario.lose_leader(lost_shard);
     scenario.run_for(Duration::from_millis(delay_ms));
+    assert!(upgrade_component(scenario, hub.admin, Vec::new())?);
+    scenario.wait_for_progress("rejections and retries", 2 * waiter_count)
+}
+
+/// A bystander has the hub run `script`.
+fn upgrade_serving_hub(scenario: &mut Scenario, script: Script) -> StageResult {
+    let (caller_count, batch_count) =
+        scenario.choose_value("caller_and_batch_counts", &[(1, 1), (4, 10), (16, 3)]);
+    let step = if scenario.choose_value("is_shared", &[false, true]) {
+        FollowSharedPromise
+    } else {
+        HoldCall
+    };
+    let (hub, callers) =
+        (scenario.spawn_component(OFFENDER_SHARD), scenario.spawn_in_all_shards(caller_count));
+    scenario.add_bystander("hub", hub.root, script);
+    let waiter_count = add_waiters(scenario, (hub.root, step), (&callers, batch_count), u64::MAX)?;
+    scenario.end_setup();
+    scenario.begin_offence();
     assert!(upgrade_component(scenario, hub.admin, Vec::new())?);
     scenario.wait_for_progress("rejections and retries", 2 * waiter_count)
 }

@@ -111,7 +111,7 @@ impl Scenario {
         let (own, target, other) = (OFFENDER_SHARD, TARGET_SHARD, SHARD_COUNT);
         for (name, shard) in [("same session", own), ("same session, remote", target)] {
             let root = self.spawn_component(shard).root;
-            self.add_bystander(name, root);
+            self.add_bystander(name, root, Vec::new());
         }
         for (name, session_shard, shard) in [
             ("same shard", own, own),
@@ -129,15 +129,10 @@ impl Scenario {
         });
     }
 
-    /// The offender's session calls `target` with an empty script.
-    pub fn add_bystander(&mut self, name: &'static str, target: Slot) {
+    /// The offender's session calls `target` with `script`.
+    pub fn add_bystander(&mut self, name: &'static str, target: Slot, script: Script) {
         let report = BystanderReport { name, ..Default::default() };
-        self.bystanders.members.push(Bystander {
-            session_index: 0,
-            target,
-            script: Vec::new(),
-            report,
-        });
+        self.bystanders.members.push(Bystander { session_index: 0, target, script, report });
     }
 
     fn add_bystander_with_session(
@@ -195,6 +190,14 @@ impl Scenario {
 
     pub fn set_link_bandwidth(&mut self, megabits_per_s: u64) {
         self.cluster.limit_resources(megabits_per_s);
+    }
+
+    /// Lets the work so far end, and forgets the latencies that it has caused.
+    pub fn end_setup(&mut self) {
+        self.run_for(CLEANUP_DURATION);
+        for bystander in &mut self.bystanders.members {
+            bystander.report.max_latency = Duration::ZERO;
+        }
     }
 
     /// Measures the quiet latencies. Bystanders call from now on.
@@ -336,7 +339,7 @@ mod tests {
     fn caller_that_does_depend_on_the_offender_is_reported_for_its_delay_and_its_failures() {
         let mut scenario = Scenario::start(1, 1);
         let Spawned { root, admin } = scenario.spawn_component(OFFENDER_SHARD);
-        scenario.add_bystander("dependent", root);
+        scenario.add_bystander("dependent", root, Vec::new());
         scenario.begin_offence();
         scenario.run_script(root, vec![Step::Compute { fuel: 200_000_000 }]).unwrap();
         let arguments = to_value(TerminateArguments { reason: "test".into() });
