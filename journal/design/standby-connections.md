@@ -22,6 +22,9 @@ after a shard's first use, which spares commands. The control group has none, be
 clients and the generator's own had 1,350 connections, or 17 for each node, of a limit of 16,384. Of those open throughout, 568 carried traffic. The 633 others
 had 3 to 9 packets each, mostly 4, from the node's ping every 60 s: 0.7 packets a second for each node. The client sends nothing on them, and has no timer while none is missing.
 
+With the 100 ms failure detector, the slowest call of `vatwork bench settlement --nodes 9 --scale 0.05 --rate 1000 --session-count 60 --faults pause`
+took 673, 637 and 682 ms without standby connections, and 212, 217 and 134 ms with them. The runs alternated, with the tests' build on 12 cores.
+
 A standby connection changed one rule: a replica that refuses the token for 2 s no longer fails a client that is connected elsewhere.
 
 ## Python: a second stream
