@@ -32,7 +32,17 @@
 Retries are not grouped, so an upgrade's storm pays nothing for it in the scheduler.
 
 **Cost.** Two clients' HTTP requests lose their mutual order. A client whose sends wait for credit now waits with them, as a gRPC session does, instead of getting 429.
-A message of a root component has the same bytes as before. A client's has 2 more, and a descendant's 4 or 5.
+A message of a root component has the same bytes as before. By its encoding, a client's has 2 more, and a descendant's 4 or 5.
+
+`vatwork-shard-bench WORKLOAD --scale 0.3`, six runs of the commits before and after, side by side on a loaded machine:
+
+| Workload | Leader's µs before | After | Log bytes before and after |
+|---|---|---|---|
+| `chain`, per message | 40.6 (36.7 to 46.5) | 40.7 (37.7 to 43.8) | 553 |
+| `hub`, per message | 10.1 (9.0 to 10.9) | 10.4 (9.3 to 11.5) | 58 |
+| `storm`, per waiter | 13.0 (11.6 to 13.7) | 13.7 (12.3 to 14.8) | 108 |
+
+So it may cost up to 5%, which these runs cannot tell from noise. Two earlier pairs at full scale, run in turn, were worse: 11 and 13% for `chain`, and 1 and 10% for `hub`.
 
 **Tests.** `crates/kernel/tests/kernel/clients/payers.rs`, `descendants_in_every_shard_share_the_turns_of_one_sender_in_an_inbox`, `client_gains_no_turns_by_opening_sessions`, and the reproductions
 `known/sessions_multiply_share`, `known/refused_tail_calls_fill_router_quota` and `stress/saved_sends_hold_http_lane`.
