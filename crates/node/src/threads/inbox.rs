@@ -99,9 +99,27 @@ impl Inbox {
 
     /// Blocks the calling thread. It may return early.
     pub(crate) fn wait_for_events(&self, timeout: Option<Duration>) {
+        // Parking with a timeout of zero would still sleep for the timer slack, about 60 µs.
+        if timeout == Some(Duration::ZERO) {
+            return;
+        }
         thread_local!(static WAKER: Waker = Arc::new(ThreadWaker(thread::current())).into());
         if WAKER.with(|waker| self.poll_events(&mut Context::from_waker(waker))).is_pending() {
             timeout.map_or_else(thread::park, thread::park_timeout);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn worker_whose_next_turn_is_due_does_not_wait() {
+        let inbox = Inbox::default();
+        inbox.wait_for_events(Some(Duration::ZERO));
+        assert!(!inbox.is_worker_waiting());
+        inbox.wait_for_events(Some(Duration::from_nanos(1)));
+        assert!(inbox.is_worker_waiting());
     }
 }
