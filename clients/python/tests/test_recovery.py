@@ -83,8 +83,11 @@ def test_leaving_a_session_reports_only_unread_refusals(cluster, client, key):
             counter = session.import_name(name)
             session.release_references(counter)
             calls = [counter.start_call("get") for _ in range(2)]
-            for call in 2 * calls[:read_count]:
-                with pytest.raises(errors.InvalidRequestError):
+            expected_errors = (errors.InvalidRequestError, errors.PredecessorRefusedError)
+            for call, expected_error in (
+                2 * list(zip(calls, expected_errors, strict=True))[:read_count]
+            ):
+                with pytest.raises(expected_error):
                     call.wait_for_ack()
 
     start_refused_calls(read_count=2)

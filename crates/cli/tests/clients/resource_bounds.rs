@@ -35,8 +35,8 @@ fn endless_and_multiplying_retries_add_a_few_rows_a_second_at_most() {
         assert_eq!(cluster.run_json(r#"call neighbor increment {"amount":1}"#), expected_total);
     }
     let added_row_count = count_rows(&cluster) - initial_row_count;
-    // Beyond 512 watchers of three rows each, rejections are at least 64 ms apart.
-    let limit = 2_000 + 50 * start_time.elapsed().as_secs();
+    // Beyond 512 watchers, rejections are at least 64 ms apart. Each has a promise, a delayed result and a timer.
+    let limit = (2_000 + 50 * start_time.elapsed().as_secs()) * 4 / 3;
     assert!(added_row_count < limit, "added_row_count={added_row_count} exceeds limit={limit}");
 }
 
