@@ -96,6 +96,16 @@ fn stalls_cost_no_more_than_their_duration_and_cause_no_election_once_they_are_u
 }
 
 #[test]
+fn leadership_returns_within_5_seconds_after_a_wrong_suspicion() {
+    let (mut cluster, shard, leader) = (start_cluster(3), ShardId(2), NodeId(2));
+    let counters = &mut [Counter::deploy(&mut cluster, NodeId(1), ShardId(1), shard)];
+    run_calls(&mut cluster, counters, 1000);
+    assert!(stall_node(&mut cluster, counters, (shard, leader), 200));
+    run_calls(&mut cluster, counters, 4000);
+    assert_eq!(cluster.get_leader(shard), Some(leader));
+}
+
+#[test]
 fn suspicion_of_one_follower_changes_no_leader_and_delays_no_call() {
     let (mut cluster, shard) = (start_cluster(3), ShardId(2));
     let counters = &mut [Counter::deploy(&mut cluster, NodeId(2), shard, shard)];
