@@ -87,7 +87,7 @@ Each cell lists the slowest call of each run, in ms.
 |---|---|---|
 | 3 nodes, 12,000 messages/s, stopped for 2 s: trades | 1,001; 1,643; 1,036 | 336; 179; 199 |
 | The same: single calls | 873; 1,146; 960 | 122; 140; 129 |
-| 12 nodes, 4,000 messages/s: trades, one pair of runs | 742 | 134 |
+| 12 nodes, 4,000 messages/s: trades, two pairs of runs | 742; 734 | 134; 179 |
 | 3 nodes, four stops of 150 ms: trades | 264; 292; 343 | 301; **673**; 212 |
 | The same: single calls | 191; 188; 223 | 145; **395**; 124 |
 | The same: p99 of all calls | 127; 129; 160 | 54; 113; 67 |
