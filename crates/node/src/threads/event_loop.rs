@@ -21,7 +21,7 @@ use vatwork_types::{
 };
 
 use crate::{
-    clock::Clock,
+    clock::{Clock, read_process_cpu_time},
     code_exchange::CodeClient,
     idle_memory::IdleDetector,
     learned_seeds::LearnedSeeds,
@@ -36,7 +36,8 @@ use crate::{
         event::{Event, QueuedEvent},
         inbox::{Inbox, WorkerEvent},
         movable_host::MovableHost,
-        worker::WorkerThread,
+        sync_interval::{LoadReading, SyncIntervalMeter},
+        worker::{WorkerThread, read_worker_times},
     },
 };
 
@@ -55,6 +56,7 @@ pub(crate) struct EventLoop {
     pub gateway_runtimes: Vec<Handle>,
     pub events: UnboundedReceiver<QueuedEvent>,
     pub slow_steps: SlowStepLog,
+    pub sync_interval: SyncIntervalMeter,
     pub idle_detector: IdleDetector,
     pub clock: Clock,
     pub installation: Installation,
@@ -130,6 +132,17 @@ impl EventLoop {
         self.store
     }
 
+    fn update_sync_interval(&mut self, now: Instant) {
+        let read_busy_time = |index| Duration::from_micros(read_worker_times(index).busy_us);
+        let read_load = || LoadReading {
+            process_cpu_time: read_process_cpu_time(),
+            worker_busy_times: (1..=self.workers.len()).map(read_busy_time).collect(),
+        };
+        if let Some(interval) = self.sync_interval.update_interval(now, read_load) {
+            self.store.log.set_sync_interval(interval);
+        }
+    }
+
     fn release_memory(&mut self, now: Now) {
         self.host.release_caches(now);
         self.store.release_caches();
@@ -177,6 +190,7 @@ impl EventLoop {
             let outputs = self.host.run_turn(|| self.clock.read_time());
             self.dispatch_outputs(outputs);
             self.slow_steps.finish_step(StepTimes { due, start, inputs_end });
+            self.update_sync_interval(start);
             let log_statistics = self.store.log.get_statistics();
             self.slow_steps.check_log_syncs(log_statistics);
             if self.idle_detector.should_release_memory(now.monotonic, log_statistics.written_bytes)

@@ -7,4 +7,5 @@ pub mod gateway;
 pub mod inbox;
 pub mod movable_host;
 pub mod shared_loop;
+pub mod sync_interval;
 pub mod worker;

@@ -127,7 +127,6 @@ impl SharedLoop {
         loop {
             let (LoopDriver { runtime, event_loop }, mut meter) = (&mut *driver, CpuMeter::start());
             let inbox = event_loop.workers[0].inbox.clone();
-            event_loop.store.log.enable_pacing(true);
             runtime.block_on(event_loop.run_until(|| {
                 inbox.is_worker_waiting()
                     && (meter.measure_percent(LIGHT_INTERVAL))
@@ -136,7 +135,6 @@ impl SharedLoop {
             if event_loop.is_finished() {
                 return driver;
             }
-            event_loop.store.log.enable_pacing(false);
             self.is_claimed.store(false, Relaxed);
             self.fill_slot(driver, Some(0));
             self.wait_until_needed();

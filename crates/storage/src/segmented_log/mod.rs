@@ -18,11 +18,7 @@ use std::{
     io::{self, ErrorKind},
     ops::Range,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc,
-    },
+    sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -90,7 +86,7 @@ struct SharedLog {
     /// Readers hold the lock while they read a file, so that it is not reused meanwhile.
     index: RwLock<LogIndex>,
     statistics: Mutex<LogStatistics>,
-    is_pacing_enabled: AtomicBool,
+    sync_interval: Mutex<Duration>,
 }
 
 fn is_damage(error: &io::Error) -> bool {
@@ -171,7 +167,7 @@ impl SegmentedLog {
             queue: CommitQueue::default(),
             index: RwLock::new(index),
             statistics: Mutex::default(),
-            is_pacing_enabled: AtomicBool::new(false),
+            sync_interval: Mutex::default(),
         });
         let position_file = PositionFile::open(directory)?;
         let writer = LogWriter::new(
@@ -194,9 +190,9 @@ impl SegmentedLog {
         SegmentedLogHandle { shared: self.shared.clone(), on_sync: Arc::new(on_sync) }
     }
 
-    /// Enable this while CPU time is scarce. A busy log then trades latency for fewer syncs.
-    pub fn enable_pacing(&self, is_enabled: bool) {
-        self.shared.is_pacing_enabled.store(is_enabled, Relaxed);
+    /// Sets the least time between the starts of two syncs that overlap with further batches.
+    pub fn set_sync_interval(&self, interval: Duration) {
+        *self.shared.sync_interval.lock() = interval;
     }
 
     pub fn get_statistics(&self) -> LogStatistics {

@@ -5,8 +5,6 @@
 
 use std::time::{Duration, Instant};
 
-/// The least time between the starts of two syncs of a busy log.
-const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(2);
 /// A log is busy if this many of its last 32 syncs overlapped with a further batch.
 const MIN_BUSY_OVERLAP_COUNT: u32 = 24;
 
@@ -18,11 +16,11 @@ pub(super) struct SyncPacer {
 }
 
 impl SyncPacer {
-    /// How long the next sync must wait.
-    pub fn get_delay(&self, now: Instant) -> Duration {
+    /// How long the next sync must wait, if those of a busy log start `interval` apart.
+    pub fn get_delay(&self, now: Instant, interval: Duration) -> Duration {
         let is_busy = self.overlaps.count_ones() >= MIN_BUSY_OVERLAP_COUNT;
         let start_time = self.last_start_time.filter(|_| is_busy);
-        start_time.map_or(Duration::ZERO, |time| (time + MIN_SYNC_INTERVAL).duration_since(now))
+        start_time.map_or(Duration::ZERO, |time| (time + interval).duration_since(now))
     }
 
     /// `batch_count` counts the sync's own batches, and those that arrived during it.
@@ -36,15 +34,17 @@ impl SyncPacer {
 mod tests {
     use super::*;
 
+    const INTERVAL: Duration = Duration::from_millis(2);
+
     /// Runs 100 syncs of 0.1 ms each, and returns the delay before the next.
     fn run_syncs(pacer: &mut SyncPacer, batch_counts: &[usize]) -> Duration {
         let mut now = Instant::now();
         for &batch_count in batch_counts.iter().cycle().take(100) {
-            now += pacer.get_delay(now);
+            now += pacer.get_delay(now, INTERVAL);
             pacer.record_sync(now, batch_count);
             now += Duration::from_micros(100);
         }
-        pacer.get_delay(now)
+        pacer.get_delay(now, INTERVAL)
     }
 
     #[test]
@@ -52,7 +52,7 @@ mod tests {
         let mut pacer = SyncPacer::default();
         assert_eq!(run_syncs(&mut pacer, &[1]), Duration::ZERO);
         assert_eq!(run_syncs(&mut pacer, &[1, 5]), Duration::ZERO);
-        assert_eq!(run_syncs(&mut pacer, &[2]), MIN_SYNC_INTERVAL - Duration::from_micros(100));
+        assert_eq!(run_syncs(&mut pacer, &[2]), INTERVAL - Duration::from_micros(100));
         assert_eq!(run_syncs(&mut pacer, &[1]), Duration::ZERO);
     }
 }

@@ -9,7 +9,6 @@ use std::{
     os::unix::fs::FileExt,
     sync::{
         Arc,
-        atomic::Ordering::Relaxed,
         mpsc::{Receiver, Sender},
     },
     thread,
@@ -104,9 +103,8 @@ impl LogWriter {
             if self.shared.queue.is_empty() {
                 self.start_next_frame()?;
             }
-            if self.shared.is_pacing_enabled.load(Relaxed) {
-                thread::sleep(pacer.get_delay(Instant::now()));
-            }
+            let interval = *self.shared.sync_interval.lock();
+            thread::sleep(pacer.get_delay(Instant::now(), interval));
         }
         self.position_file.sync_position()
     }
