@@ -162,12 +162,15 @@ fn spare_voter_gets_every_entry_with_fewer_syncs() {
 
 #[test]
 fn spare_voter_replaces_any_stalled_disk_within_three_commit_times() {
-    for node in [NODE_1, NODE_2, NODE_3] {
+    // The number of earlier commits sets how long the spare voter's batch would still wait.
+    for (node, commit_count) in (100..130).map(|count| ([NODE_1, NODE_2, NODE_3][count % 3], count))
+    {
         let mut cluster = start_batching_cluster();
-        let usual_ms = (0..100).map(|_| measure_commit_ms(&mut cluster)).max().unwrap();
+        let times_ms = Vec::from_iter((0..commit_count).map(|_| measure_commit_ms(&mut cluster)));
+        let limit_ms = 3 * times_ms[commit_count - 16..].iter().max().unwrap();
         cluster.get_node(node).is_disk_stalled = true;
         let first_ms = measure_commit_ms(&mut cluster);
-        assert!(first_ms <= 3 * usual_ms, "node={node} first_ms={first_ms} usual_ms={usual_ms}");
+        assert!(first_ms <= limit_ms, "node={node} first_ms={first_ms} limit_ms={limit_ms}");
         assert!((0..20).all(|_| measure_commit_ms(&mut cluster) < 20), "node={node}");
     }
 }
