@@ -69,6 +69,23 @@ The 741 and 911 fell in a quiet minute. The last change removes 0.3 to 0.4 of th
 
 `pipeline_depth` 1 and 4 changed neither figure beyond the noise there, so it stays 2.
 
+On an otherwise idle 32-core machine, 80 nodes ran `settlement --scale 0.5`, alternating with the build before these changes. The newer build also has sync pacing from 0.8 cores, and a few changes to the kernel.
+
+| | Before | After | With lazy appends too |
+|---|---|---|---|
+| CPU per message, µs | 1,651; 1,647; 1,651 | 1,455; 1,441; 1,408 | 1,315; 1,356; 1,261 |
+| Trades' median, ms | 62; 63; 58 | 43; 49; 43 | 33; 45; 28 |
+| Their worst p99 in the upgrade, ms | 313; 301; 476 | 329; 343; 250 | 372; 307; 289 |
+| Packets per message | 4.0; 3.9; 4.0 | 4.2; 4.1; 4.3 | 3.1; 3.0; 3.1 |
+| `call` at its peak on three nodes, thousands/s | 254; 226; 288 | 283; 240; 283 | 224; 258; 207 |
+
+**The goal was half of the CPU time, and these changes give 13%, or 21% with lazy appends.** They do not move the tail in the upgrade.
+
+## A mistake
+
+A worker that had more work waited for its queue with a timeout of zero. `park_timeout` sleeps for the timer slack even then, about 65 µs in each turn. The checks of peak throughput missed it: `call`'s
+was too noisy, and those of `chain` and `hub` compared switches in one build, which all had the new wait. The figures above include it.
+
 ## What is left
 
 The profile of that `call` run after these changes is flat:

@@ -33,7 +33,11 @@ Nine nodes with `--core-count 2` on six cores and one disk, alternating twice.
 
 The medians fall because the nodes share a disk. On separate machines, the first version added 0.3 to 1 ms, since a commit no longer takes the faster of two followers.
 
-## Cost
+## Why it is off by default
 
 When the quorum's follower stalls, one commit takes three times as long. In simulation, with commits of 2 ms and a follower that stalls for 30 ms in every 200, the slowest call
 took 7.1 ms, against less than 5 with every append sent at once.
+`a_stalling_follower_delays_no_call_and_is_not_chosen_as_the_successor` requires less than 5, and no rule for lateness can meet that: the call takes 3 ms, and a stall cannot show before the
+2 ms of a commit have passed. The peak of `call` on three nodes was also lower in [two of three runs](event-loop-sharing.md#each-changes-gain), which was not explained.
+
+A leader that syncs lazily should meet the limit, since its own sync takes only 1 ms more. That is reasoned only.

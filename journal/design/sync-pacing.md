@@ -12,7 +12,9 @@ with one queue sends all of them to one CPU, and a busy worker that Linux left t
 | Always | Saved 15 to 30% of the CPU time on one workload, but added up to 4 ms to the median at low load. |
 | Above a rate of syncs | Reasoned only. One caller that waits for each reply reaches any rate that the disk allows, and waiting saves it nothing. |
 | While 24 of the last 32 syncs overlapped with a further batch | Never delays such a caller. But on a slow disk it also paced nodes with 300 messages/s: the trades' median rose from 15 and 17 ms to 29 and 23, for no CPU time. |
-| **That, and only while the node [needs more than one core](event-loop-sharing.md)** | Kept. |
+| That, and only while the process uses 0.8 cores | Also paced nodes with cores to spare. `chain` at 25,000 messages/s on three nodes: 20% less CPU time, but a median of 22, 19 and 18 ms against 16, 15 and 13. |
+| That, and only while a worker is over 70% busy | `chain` had 13, 14 and 14 ms. But the pinned worker below still fell 14 s behind, because four other nodes shared its disk and did not pace. |
+| **That, rising with a worker's utilization from 70 to 90%, or with that of the node's cores from 25 to 35%** | Kept. With `--core-count 10`, `chain` had 14 and 11 ms against 18 and 20 with the 0.8 cores, for 10 to 20% more CPU time. |
 
 ## Figures
 
@@ -24,8 +26,15 @@ Three nodes on 12 cores, `bench call --scale 0.1 --concurrency 3072`, alternatin
 | 1 ms | 204,000; 221,000 | 33; 35 | 0.04 |
 | **2 ms** | 206,000; 222,000 | 30; 33 | 0.02 |
 
-`bench fan-in` on five nodes at 20,000 messages/s, with the busiest worker pinned to the disk's interrupt CPU, one run each on that machine: a node's syncs fell from 1,241 to 473 a
-second, the median from 10.7 s to 17 ms, and the worst p99 from 24.7 s to 2.6 s. Other processes were using that disk too.
+`bench fan-in` on five nodes with `--core-count 2` at 20,000 messages/s, with the busiest worker pinned to the disk's interrupt CPU:
+
+| | A node's syncs/s | Interrupts/s on that CPU | Median, ms | Worst 1 s p99, ms |
+|---|---|---|---|---|
+| No pacing | 1,769; 1,241 | 10,705; 9,724 | 413; 10,664 | 13,621; 24,674 |
+| The rule that was kept | 483; 511 | 5,004; 7,550 | 9; 14 | 97; 2,570 |
+
+Compilers were using the same disk, which is why equal rates of syncs came with different interrupts. So pacing removes the stall only as far as the node's own syncs cause it.
+These builds also had [a needless sleep](event-loop-sharing.md#a-mistake) in each turn of a busy worker.
 
 ## Workers' lost time
 
