@@ -343,6 +343,7 @@ open bugs.
 - [Committed outcomes were dropped far above a client's quota](bugs/outcomes-above-the-quota.md)
 - [A client's outcomes filled one node's disk](bugs/outcomes-fill-small-disk.md)
 - [A closed HTTP session kept outcomes that nobody could fetch](bugs/outcomes-of-closed-sessions.md)
+- [A proof that a component passed to itself ran before a join of the same delivery](bugs/own-proof-before-join.md)
 - [`token revoke` failed after revoking its own token](bugs/own-token-revocation.md)
 - [A panicking default function could not be fixed](bugs/panicking-default-blocks-upgrade.md)
 - [A failed `cluster init --add` blocked its repetition](bugs/partial-node-directory.md)

@@ -159,6 +159,11 @@ impl Kernel {
             self.end_ticket(&ticket);
             return ticket;
         }
+        self.schedule_flush(component, kind)
+    }
+
+    /// The flush begins in a later step, even if it would be empty now.
+    pub(super) fn schedule_flush(&mut self, component: HolderId, kind: FlushKind) -> FlushTicket {
         self.wake_task(get_flush_task(component));
         self.ordering.flushes.requested.entry((component, kind)).or_default().clone()
     }

@@ -147,7 +147,7 @@ impl Kernel {
         let is_held = iter_preceding_sources(&proofs.components)
             .any(|source| results.iter_results(component, source, u64::MAX).next().is_some())
             || self.store.get_lane_length(component, held_lane) > 0
-            || (self.request_proof_flush(component, &proofs))
+            || (self.request_proof_flush(component, &proofs, true))
                 .is_none_or(|flush| self.find_wait(component, &proofs.components, flush).is_some());
         match is_held {
             true => self.hold_notification(component, held_lane, event, sources),
@@ -171,7 +171,7 @@ impl Kernel {
         }
         let proofs = Proofs::from_event(event);
         if !proofs.components.is_empty() {
-            let Some(flush) = self.request_proof_flush(component, &proofs) else { return };
+            let Some(flush) = self.request_proof_flush(component, &proofs, true) else { return };
             match self.find_wait(component, &proofs.components, flush.clone()) {
                 Some(_) => {
                     _ = self.ordering.proofs.flushes.insert((component, position), Some(flush))
@@ -212,7 +212,12 @@ impl Kernel {
     }
 
     /// Returns `None` while an event with `proofs` waits for final messages.
-    fn request_proof_flush(&mut self, component: HolderId, proofs: &Proofs) -> Option<FlushTicket> {
+    fn request_proof_flush(
+        &mut self,
+        component: HolderId,
+        proofs: &Proofs,
+        is_arriving: bool,
+    ) -> Option<FlushTicket> {
         if self.find_final_messages(component, &proofs.components).is_some() {
             return None;
         }
@@ -224,9 +229,11 @@ impl Kernel {
                 let outcome = &self.store.get_promise(subscription.promise).outcome;
                 outcome.iter().flat_map(iter_outcome_slots).any(is_shared_proof)
             });
-        Some(match has_shared_proof {
-            true => self.request_watch_flush(component),
-            false => self.request_flush(component, FlushKind::SettledWatches),
+        let kind = if has_shared_proof { FlushKind::Watches } else { FlushKind::SettledWatches };
+        // The delivery that sends a proof to its own component can add further watches in the same commit.
+        Some(match is_arriving && self.channels.get_producer() == component {
+            true => self.schedule_flush(component, kind),
+            false => self.request_flush(component, kind),
         })
     }
 
@@ -293,7 +300,7 @@ impl Kernel {
             let proofs = Proofs::from_event(event);
             if !proofs.components.is_empty()
                 && !self.ordering.proofs.flushes.contains_key(&key)
-                && let Some(flush) = self.request_proof_flush(component, &proofs)
+                && let Some(flush) = self.request_proof_flush(component, &proofs, false)
             {
                 self.ordering.proofs.flushes.insert(key, Some(flush));
             }

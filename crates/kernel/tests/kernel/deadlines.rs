@@ -25,7 +25,8 @@ use crate::{
 type Label = u64;
 
 const TIMER: Label = u64::MAX;
-const METHODS: [&str; 21] = [
+const METHODS: [&str; 22] = [
+    "resolve_and_join",
     "record",
     "set_timer",
     "send",
@@ -109,6 +110,12 @@ fn run_method(
 ) -> GuestResult<Value> {
     match method {
         "record" => record_label(guest, from_value(&arguments))?,
+        "resolve_and_join" => {
+            let (Slot(value), members, label): (Slot, Vec<Slot>, Label) = from_value(&arguments);
+            let resolution = Resolution::Fulfill(Value::from_slot(value));
+            guest.run_syscall(Syscall::Resolve { resolver: state.slots[0], resolution })?;
+            run_method(guest, "join", state, to_value((members, label)))?;
+        }
         "record_proof" => record_label(guest, from_value::<(Label, Slot)>(&arguments).0)?,
         "send_proof" => {
             let (Slot(target), label, proof): (Slot, Label, Slot) = from_value(&arguments);

@@ -229,3 +229,19 @@ fn outage_does_not_count_toward_the_timeout_of_a_message_that_waits_for_a_join()
     scenario.call(bank.root, "resolve", ());
     assert_eq!(scenario.read_labels(), [RESULT, PROOF, MESSAGE]);
 }
+
+#[test]
+fn proof_that_a_delivery_passes_to_its_own_component_follows_a_later_join_of_that_delivery() {
+    let mut scenario = Scenario::with_shards(3);
+    let [escrow, contract, bank] = [2, 2, 3].map(|shard| scenario.spawn_peer(shard));
+    scenario.escrow = escrow;
+    let [report, result, price] =
+        [escrow, contract, bank].map(|decider| scenario.create_promise(decider.root));
+    scenario.call(escrow.root, "watch_each", vec![(report, PROOF)]);
+    scenario.resolve_and_terminate(contract);
+    let proof = scenario.wait_for_proof(contract);
+    scenario.call(escrow.root, "resolve_and_join", (proof, [result, price], RESULT));
+    scenario.client.run_for(Duration::from_secs(1));
+    scenario.call(bank.root, "resolve", ());
+    assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
+}
