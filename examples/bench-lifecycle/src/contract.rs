@@ -6,7 +6,7 @@ use vatwork_sdk::prelude::*;
 use crate::account::{AccountRef, Leg, TradeDecision};
 
 #[data]
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Terms {
     pub trade_id: u64,
     /// What the buyer gives.

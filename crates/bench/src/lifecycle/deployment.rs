@@ -1,13 +1,13 @@
 //! Set-up: spawns the accounts and the hubs, and gives every account's reference to every hub.
 
 use anyhow::{Result, ensure};
-use bench_lifecycle::account::Funds;
+use bench_lifecycle::{account::Funds, contract::Terms};
 use futures::{future::try_join_all, try_join};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use vatwork_abi::ModuleHash;
+use vatwork_abi::{ModuleHash, services::UpgradeOptions};
 use vatwork_checker::{Actor, Event, Version};
-use vatwork_client::{Operator, Placement, Reference, SpawnOptions};
+use vatwork_client::{NoArguments, Operator, Placement, Reference, SpawnOptions};
 use vatwork_types::{ComponentId, session::Capability};
 
 use super::{LifecycleOptions, Shape, upgrades::UpgradeTimes};
@@ -49,6 +49,13 @@ pub struct Controller {
 struct HubArguments {
     spawner: Reference,
     contract_module: ModuleHash,
+}
+
+#[derive(Serialize)]
+struct ContractArguments {
+    buyer: Reference,
+    seller: Reference,
+    terms: Terms,
 }
 
 #[derive(Serialize)]
@@ -114,6 +121,17 @@ pub async fn deploy_components(
             hubs.iter().map(|hub| hub.root.call::<()>("register_accounts", &registration)),
         )
         .await?;
+    }
+    // Each of these waits for its module's compilation, which would otherwise extend into the measured period.
+    let account = session.import(Capability::Root(components[0])).await?;
+    let arguments =
+        ContractArguments { buyer: account.clone(), seller: account, terms: Terms::default() };
+    let spawn_options = get_spawn_options("contract", Placement::Any, 0);
+    let contract = operator.spawn(contract_module, &arguments, spawn_options).await?;
+    operator.terminate(contract.component, "its module is compiled").await?;
+    for (component, module) in [(components[0], account_v2), (hubs[0].component, hub_v2)] {
+        let options = UpgradeOptions { dry_run: true, ..UpgradeOptions::default() };
+        operator.upgrade(component, Some(module), &NoArguments {}, options).await?;
     }
     components.extend(hubs.iter().map(|hub| hub.component));
 
