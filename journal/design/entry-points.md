@@ -44,10 +44,44 @@ We had expected one share of the thread to suffice. A delivery that waits for a 
 
 The 17 earlier shapes pass unchanged. With cheap calls, the steady p99 fell from 570 to 103 ms, and from 843 to 561 ms for results in a channel. With 300 sessions it rose from 110 to 296 ms.
 
-Two first attempts failed in other tests:
+Three first attempts failed:
 
 - Every trace named its method. One call that had started a self-sustaining batch then closed that method for as long as the batch ran, although further calls added nothing to it.
   Now only calls that are admitted after a shard's first refusal name their method.
+- A refusal lasted as long as the queue predicted. No call measured the queue meanwhile, so shards ran idle after the onset, whose goodput was 85 to 90% with slow contracts.
+  It now lasts half as long, which gave 111%. A quarter gave 113%.
 - Pending spawns always had one share. The last of 100 children that are busy from their start then waited 320 ms instead of under 20, with no overload.
+
+## On real nodes
+
+Three nodes on six shared CPUs, `--rate 6000 --on-refusal drop` for 8 s after 500 trades/s, which is three to four times the peak of `--concurrency 300`. Single runs, alternating, before the refusals were halved.
+A cell has the goodput as a percentage of that build's peak, the missed deadlines, and the slowest admitted trade.
+
+| | Release 0.3 | This change |
+|---|---|---|
+| Every shard, seed 1 | 96; 950; 4.1 s | 96; **43; 2.2 s** |
+| Every shard, seed 2 | 85; 0; 1.9 s | 103; 0; 1.4 s |
+| Hot account (`--skew 2`) | 31; 11,387; 7.1 s | 103; 0; 1.1 s |
+| One hub in a dedicated shard | 17; 44,086; 43.6 s | **80**; 0; 1.1 s |
+
+The 43 were admitted in the first two seconds. We suspect that the busiest hub was offered over five times its share, so its tolerated 750 ms grew further until the second period ended.
+A limit of 500 ms would refuse a burst of 300 ms at three times the capacity. The 80% include a second at 40%, the dip that halving removed in simulation.
+
+## Disabling each mechanism
+
+One at a time, in the admission tests:
+
+| Disabled | Effect |
+|---|---|
+| A new leader treats a queue of 256 as overloaded | None in a first run, so we deleted it. In a second, failovers lengthened a queue, so it is back. |
+| Deliveries pay for refusals | None in simulation. Kept, because it prevents [a collapse on real nodes](load-shedding.md), whose refusals cost a gateway too. |
+| Refusing without that payment after 500 ms | Skewed targets do not recover, and failovers lengthen a queue. |
+| Acknowledging a slow target's calls early | The backlog of a pause is refused. |
+| Flow queues refuse | Both overloads of a channel by calls fail their bounds. |
+| The queue of a call's result refuses | Goodput 49%, and a p99 of 46 s. |
+| Pending spawns yield the thread | Hot account: goodput 59%, and 2.8 s at the onset. |
+| Pending spawns yield execution slots | Yielding contracts: goodput 59%, and 6.8 s. |
+
+Credit, write windows, back-off and the network's mechanisms were not tried.
 
 **Left open.** A method is refused whatever its arguments, so one hot account refuses its hub's other trades in proportion. A handler has the trace of the call that set it, not of the one that settled its promise.

@@ -126,7 +126,8 @@ impl Downstream {
     ) {
         self.last_refusal_time = Some(now);
         self.refusal_pruner.prune_map(&mut self.refusals, |(_, end)| *end <= now);
-        self.refusals.insert(queue, (overload, now + duration.min(MAX_REFUSAL_DURATION)));
+        // The prediction can be too long, and only a further call measures the queue again.
+        self.refusals.insert(queue, (overload, now + duration.min(MAX_REFUSAL_DURATION) / 2));
         if entry_point.hash == 0 {
             return;
         }
@@ -171,7 +172,7 @@ mod tests {
     fn refusal_applies_to_each_entry_point_that_has_recently_reached_its_queue() {
         let mut downstream = Downstream::default();
         let overload = Overload::from_cause(Cause::DownstreamQueue);
-        let refusal = Refusal { overload, duration: Duration::from_millis(50) };
+        let refusal = Refusal { overload, duration: Duration::from_millis(100) };
         for (hash, queue, time_ms) in [(1, 1, 0), (2, 1, 5000), (3, 2, 9000), (4, 1, 10_000)] {
             let key = (create_entry_point(hash), QueueId(queue));
             downstream.record_refusal(key, refusal, MonotonicTime(1000 * time_ms));
