@@ -5,6 +5,8 @@
 Every listing read the table `components`, which also holds the exit records: up to 10,000 in each shard, so 800,000 beside 6,000 live components. A rollout listed all shards
 for each count of traps, and so failed while any shard was unavailable. It also lost a target's traps once that record was collected. The dashboard kept every row.
 
+After 60,000 exits on three shards, a rollout of one component now takes 0.5 s, `list --problems` 0.03 s, and a dashboard request 1 MiB.
+
 ## Finding live components
 
 | Option | Verdict |
