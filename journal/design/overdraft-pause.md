@@ -29,4 +29,4 @@ The first guess was that the windows were too large, but no window can divide on
 A tree pauses for 3 ms after the commit of a step that exceeds a whole window, if another tree has written meanwhile. A bulk writer that is alone loses nothing.
 All of 16 seeds pass, at 36.7 ms or less. With seed 2 the offence also ends sooner.
 
-**Cost.** A writer of bodies above 512 KiB in a shard with other traffic loses up to 3 ms for each. That was not measured on real nodes.
+**Cost.** A writer of bodies above 512 KiB in a shard with other traffic loses up to 3 ms for each. That was not measured on real nodes. It is [still needed](quiet-upgrades.md#what-failed).

@@ -1,6 +1,6 @@
 # What delays a call during a storm at 80 shards
 
-The aims were that no kind of call gets more than 1.5 times slower during an upgrade, and that the storm takes half as long as in 0.3. **The delays fell severalfold, but neither aim is met.**
+The aims were that no kind of call gets more than 1.5 times slower during an upgrade, and that the storm takes half as long as in 0.3. **The delays fell by half or more, the storm got longer, and neither aim is met.**
 
 ## Method
 
@@ -34,6 +34,20 @@ Switches in one binary. Each cell lists every run, in ms.
 
 In the simulator's `serving-hub-upgrade`, with 500 to 24,000 waiters in four shards, the worst bystander's slowest call is 1.7 times its quiet one. With a timer on the hub every 2 ms it is 3.2 times,
 because the queued retries then fill whole foreground turns. 500 waiters give 1.1 and 1.8. The tests assert 2 and 4.
+
+## A timeout of zero sleeps
+
+After [the event loop was shared](event-loop-sharing.md), the storm took 1.7 to 2.6 s, and a longer queue of retries (384, 512 or 1,024) changed nothing, although we had blamed the window.
+The switch events showed the hub's worker asleep for 65 µs after each slice, a third of the time: `park_timeout` with a timeout of zero waits for the timer slack. The worker no longer parks then.
+
+| Build | Bystanders: median | Maximum | Trades: median | Maximum | Storm, s | Clean-up, s |
+|---|---|---|---|---|---|---|
+| With that sleep | 20; 9; 11; 8 | 55; 59; 19; 13 | 41; 25; 31; 19 | 107; 171; 55; 29 | 2.6; 1.7; 2.2; 1.8 | 1.1; 0.7; 0.8; 0.8 |
+| **Without** | 34; 11; 23 | 83; 21; 59 | 83; 36; 83 | 223; 65; 174 | 1.8; 1.6; 2.8 | 0.3; 0.4; 0.8 |
+| Release 0.3 with LTO, alternating with the second row | 75; 20; 67 | 255; 49; 419 | 212; 48; 191 | 430; 117; 597 | 1.0; 1.0; 1.7 | 0.3; 0.2; 0.4 |
+
+**The storm is 1.6 to 1.8 times as long as that of 0.3 here,** partly for the lack of LTO. The sleep may also have helped latency, by giving up the hub's core.
+Other processes used those cores during the last two rows, so that needs a quiet machine.
 
 ## What failed
 

@@ -20,6 +20,17 @@ The kernel test `foreground_traffic_neither_applies_a_slow_shards_rejections_nor
 - **A shard without a receipt for 150 ms holds no slots.** Its pages are then sent freely, which costs it one row for 64 promises.
 - **While every turn leaves foreground work over, background work gets 0.1 ms of a turn instead of 0.5,** for up to 10 s. [A later rule](quiet-upgrades.md) includes this one.
 
+## Result
+
+`settlement --scale 0.2 --rate 12000` on three nodes and six cores, with a leader's node paused for 2 s from under 1 s before the upgrade. The failure detector still took 0.7 s.
+
+| | Slowest call, s | Refusals |
+|---|---|---|
+| Before | 4.6; 6.5 | 1,645; 22,873 |
+| After | 1.2; 4.6 | 0; 15,660 |
+
+At 20,000 messages/s the two survivors are overloaded without any storm: 11.3 s with durable resolvers, 8.9 and 9.5 s with these changes, and 20.7 and 9.3 s before. So the rest is the successor's capacity.
+
 ## Rejected
 
 These were only reasoned about.
