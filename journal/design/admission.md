@@ -20,7 +20,7 @@ Five layers refused calls, none said why, and they refused the wrong ones.
 | A call's byte count is the sum over the shard's, the target's and its own queue. | A limit for each | A flood then takes a fixed part of the one budget, and leaves the rest. |
 | Delivery time pays for refusals: one for each 100 µs. | Refusing every overdue call | [That collapsed before](load-shedding.md). The same price lets a slow target acknowledge calls ahead of their turn. It replaces six constants of the ingress. |
 
-One special case stays: a new leader treats a long queue as overloaded at once, or each failover would add a second of excess.
+One special case stayed, [until it lost its effect](entry-points.md#disabling-each-mechanism): a new leader treats a long queue as overloaded at once, or each failover would add a second of excess.
 
 ## Downstream
 

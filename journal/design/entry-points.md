@@ -73,7 +73,7 @@ One at a time, in the admission tests:
 
 | Disabled | Effect |
 |---|---|
-| A new leader treats a queue of 256 as overloaded | None in a first run, so we deleted it. In a second, failovers lengthened a queue, so it is back. |
+| A new leader treats a queue of 256 as overloaded | None: the queue is 87 to 103 long 1.5 s after each failover, with or without it. **Deleted.** We first misread that noise as its effect. |
 | Deliveries pay for refusals | None in simulation. Kept, because it prevents [a collapse on real nodes](load-shedding.md), whose refusals cost a gateway too. |
 | Refusing without that payment after 500 ms | Skewed targets do not recover, and failovers lengthen a queue. |
 | Acknowledging a slow target's calls early | The backlog of a pause is refused. |

@@ -50,8 +50,6 @@ const _: () = assert!(MAX_RETRY_WINDOW_LENGTH >= 64 * REJECTION_PAGE_LENGTH);
 pub const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(1);
 /// For how long an entry point whose work has reached an overloaded queue is expected to do so again.
 pub const ROUTE_LIFETIME: Duration = Duration::from_secs(10);
-/// A new leader treats a queue of this length as overloaded from the start.
-pub const MIN_INHERITED_QUEUE_LENGTH: u64 = 256;
 /// What a stored message adds to a call's `QueueState::byte_count`: for being in the call's target,
 /// and in addition for being in the call's own lane. Its body counts toward a storage quota instead.
 pub const INBOX_MESSAGE_BYTES: u64 = 256;

@@ -128,7 +128,6 @@ enum State {
 }
 
 impl OverloadDetector {
-    /// For a queue that an earlier owner may have found overloaded.
     pub fn from_overload(now: MonotonicTime) -> Self {
         Self(State::Overload { expiry: now + OVERLOAD_EXPIRY })
     }

@@ -75,7 +75,7 @@ impl Kernel {
             let bounds = self.store.get(LaneKey(component, lane)).expect("lane was just loaded");
             let length = (bounds.events.end - bounds.events.start) as i64;
             let message_count = count_foreground_messages(lane, bounds);
-            self.admission.inherit_lane(component, message_count, self.now.monotonic);
+            self.admission.update_lane(component, (0, message_count), self.now.monotonic);
             self.scheduler.update_lane(
                 component,
                 lane,

@@ -16,9 +16,7 @@ use super::{
 };
 use crate::{
     identity::{HolderId, Sender},
-    tuning::{
-        INBOX_MESSAGE_BYTES, LANE_MESSAGE_BYTES, MAX_REFUSAL_DURATION, MIN_INHERITED_QUEUE_LENGTH,
-    },
+    tuning::{INBOX_MESSAGE_BYTES, LANE_MESSAGE_BYTES, MAX_REFUSAL_DURATION},
 };
 
 /// The queues that a call would join.
@@ -197,16 +195,6 @@ impl Admission {
         }
     }
 
-    /// A long queue has had its burst under an earlier leader, and gets no further one.
-    pub fn inherit_lane(&mut self, component: HolderId, length: u64, now: MonotonicTime) {
-        self.update_lane(component, (0, length), now);
-        if let Some(load) = self.loads.get_mut(&component)
-            && load.message_count >= MIN_INHERITED_QUEUE_LENGTH
-        {
-            load.detector = OverloadDetector::from_overload(now);
-        }
-    }
-
     fn open_load(&mut self, owner: HolderId, now: MonotonicTime) -> &mut QueueLoad {
         self.pruner.prune_map(&mut self.loads, |load| load.is_expired(now));
         let load = self.loads.entry(owner).or_default();
@@ -300,8 +288,12 @@ mod tests {
         let mut admission = Admission::new(BUDGET_BYTES);
         for counter in 0..10_000 {
             let (owner, now) = (HolderId { counter, ..HUB }, MonotonicTime(10_000 * counter));
-            let length = MIN_INHERITED_QUEUE_LENGTH * (counter % 2) + 1;
-            admission.inherit_lane(owner, length, now);
+            let length = counter % 2 + 1;
+            admission.update_lane(owner, (0, length), now);
+            if length > 1 {
+                admission.loads.get_mut(&owner).unwrap().detector =
+                    OverloadDetector::from_overload(now);
+            }
             admission.update_lane(owner, (length, 0), now);
         }
         assert!(admission.loads.len() < 2000);
