@@ -66,3 +66,14 @@ that cap operations.
 A turn first took a single clock reading as its argument. The kernel measures an upgrade's pause between
 the readings before and after a slice, which were then equal. A turn now takes a function that reads the
 clock.
+
+## Details as of 0.4
+
+**Links.** The unacknowledged bytes to a peer are limited, so that they queue for about 10 ms. Beyond that limit, each group's log, each channel and each
+client connection take turns in fragments of 32 KiB. Heartbeats, votes and small messages pass them.
+
+**Batching.** Packets that hold only frames between shards may take a tenth of a node's spare CPU time, at their measured cost. If they would take more, the node
+tells its peers an interval to leave between them, of at most 60 ms. Background frames have their own interval, so a retry storm delays no other frame.
+
+**Relays.** If the interval for foreground frames exceeds three round trips and 16 or more peers are involved, the node sends and receives frames through about
+the square root of that many relays. That adds one hop, and shortens the interval. A relay that is silent for 50 ms is replaced.

@@ -116,3 +116,11 @@ A node that stops still takes its captures with it, so each node of a rolling re
 attempts now do not count. The command asks the holder whether it still has the cut, so that damaged rows do count. `known/restarts_exhaust_backup_attempts`,
 which a model wrote, tests it. The backup still finishes only once no holder restarts during its read. Captures that survive a restart would need
 checkpoints on disk, which were not built.
+
+## Details as of 0.4
+
+Every shard and the control group must be available. If the capture takes too long, a leader changes during it, a node stops before
+its rows are read, or a name or a rollout's state changes or a shard or rollout is added around the cut, the backup starts again; after ten attempts it fails and leaves no file.
+For an hour, attempts that a stopped node ends while their rows are read do not count, so the backup outlasts a rolling restart.
+It fails at once while a restore or a replacement is unfinished, or a forced shard does not serve. A leader holds at most
+eight cuts of each token, and drops one that is unused for 60 s.

@@ -71,3 +71,10 @@ peaked at 1.5 to 1.7 GB meanwhile, because that entry is still copied whole. Thi
 
 Bounded batches do not make the copies cheap. In the audit's `shared-result`, on that machine, calls within the shard waited at most 0.5 s, but a call between the two
 shards waited 40 s behind the copies in their channel (31 s in a second run, and 214 s with release 0.1, under a load that varied). Only sharing the value, or a channel that interleaves its senders, would end that. [Both now exist](shared-values.md).
+
+## Details as of 0.4
+
+A batch that a caller may wait for becomes a log entry as soon as fewer than two such entries are uncommitted. Background work is collected for up to 3 ms.
+
+A spawn tree's work pauses while 512 KiB of its writes await their commit. So it writes at most that much in one round trip to a majority,
+and another owner's commit waits for little more. After a single delivery that exceeds this, the tree pauses for 3 ms more if another has written meanwhile.

@@ -60,3 +60,13 @@ Explicit release alone would leak by default. Release on drop races with the sam
 Counting receipts per name in the protocol would solve that, but adds state to the kernel; it was only reasoned about.
 Instead the kernel ignores a release while a stored result mentions the name, and the client never lets a discard or an
 import overlap a release.
+
+## Details as of 0.4
+
+| Event | Reaction |
+|---|---|
+| Route reset, or a closed connection | Resends at once, then with back-off up to 100 ms. |
+| A connection is silent for 200 ms with requests unanswered | Pings, and uses another node after 400 ms more. |
+| That node then accepts a new connection within 1.5 s, as on a slow link | Waits 0.5 s longer, doubling each time up to 64 s, until no transfer has needed that for a while. |
+| A node answers pings but acknowledges nothing for 1 s | Resends through another replica. |
+| `overloaded_retry_after_ms` | Pauses the calls to that target as told, and cuts their window. In a session that sheds load, the first attempt of a keyed message fails instead. |

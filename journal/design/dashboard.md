@@ -40,3 +40,12 @@ hash map bound the memory that lost requests take, and forget a call only after 
 The first latency plot was linear. One spike to 13 s flattened the other three minutes, the upgrade included, onto the
 axis. It is now logarithmic. At a width of 420 px the axis labels were unreadable, so the plot's coordinate width now
 follows the window.
+
+## Details as of 0.4
+
+| Data | Refreshed | Cost to the cluster |
+|---|---|---|
+| Nodes, shards and plots | Every second, plus one second for each 100 nodes | One status request per node. No commit, and no quorum is needed. |
+| Upgrades | With each sample | One commit, only in a shard with a new or unfinished upgrade. A leader remembers its latest 32. |
+| Component list | While it is open, every 5 to 120 s: 2 ms for each live component | One commit per 256 components. |
+| One component | Every 3 s while it is open | A few commits in its shard. |

@@ -137,3 +137,8 @@ The margin has changed: a message behind 1 MiB of its own flow needs about four 
 
 **Open.** Once most flows to a peer have backlogs, only the window for queued items is in use, a quarter of the foreground one. Lending it the free foreground bytes would lengthen a bystander's wait
 beside one stream, and needs shares by spawn tree. A held lane of notifications delays all of that component's results, also those of calls that feed no long queue.
+
+## Details as of 0.4
+
+What one sender sends to one target in another shard is a *flow*. A flow gets about 200 KiB of the unacknowledged data between two shards, and a spawn tree
+512 KiB. The rest waits in its sender's shard, where flows take turns, so a small message passes a bulk transfer. Upgrade rejections, their retries and clean-up have a separate share.

@@ -61,3 +61,8 @@ about 140,000 states for one recovery, 8,000 for a revocation and 6,000 for conc
 - **Late comparisons of channels are gone.** The recovered map is the newest of all remaining nodes, and a shard that it does not list never runs again.
 - **A wrong guess: every node that the recovered map lacks can be refused.** The simulator starts replacement machines before it recovers, as an operator would. They had the old map, and were told that they had been removed.
   Such a node may now join, and nothing else of it is accepted until it has the new map.
+
+## Details as of 0.4
+
+Every 6 s the control group's nodes renew their leases from each other, and each node passes its new lease on to its neighbours. A node that has heard of no renewal for 10 s
+asks the control group's nodes itself, and then the sample and its neighbours.

@@ -36,3 +36,8 @@ Three alternating runs with two connections, whose rates cluster near 50 and 95 
 
 So nothing was gained up to 64 KiB. A large message between components, or a large result, is still replicated: `chain` with 64 KiB
 logged 112 KB for each message.
+
+## Details as of 0.4
+
+For large writes, the pause begins at a measured amount between 64 KiB and 1 MiB: what delays a commit by 3 ms, or by half of its usual latency.
+A delivery that exceeds it first stores its large messages, results and records at that pace, and then commits only their IDs. It is still atomic.

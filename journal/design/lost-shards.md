@@ -113,3 +113,11 @@ Seeds 0 to 3,999 then passed.
   happened, so a rule that refused it would refuse every forced recovery. A second model checked this. In its runs
   on real processes, the survivor reissued no component ID or session ID, and kept a revocation that another running node knew.
 - The command holds an entry for each reference between shards in memory. It was not run at full scale.
+
+## Details as of 0.4
+
+After a [forced recovery](../../docs/replication.md#forced-recovery), a shard compares its channels with those of every other shard, so all of them need a
+leader. If they agree, it serves again in a new name generation, and its client sessions end. If another shard has seen
+a commit that the replica lacks, the shard stays unavailable, because serving would lose further messages.
+`cluster status` then says so, and the remedy is to [replace the shard](../../docs/operations.md#replacing-lost-shards) or restore a backup. Expect that
+outcome if the replica was lagging under load.

@@ -52,3 +52,12 @@ Wiping all founders of a shard at once defeats these rules, unless they hear a n
 By rule 2, an added shard cannot form if a chosen node has just died, and changing its founders is unsafe.
 So its kernel starts only when the map says that it has formed. Until then it holds no state, and the
 controller can abandon it and create another.
+
+## Details as of 0.4
+
+A shard's load is a constant plus its sustained delivery rate. The least of three 5-second samples
+counts, so a burst moves nothing, and the highest such rate in 30 s, so a short stall does not either. At most 8 shards move at a time, and at most 2 to one node. A shard
+that has lost its majority is left where it is.
+
+A dedicated shard starts on the node with the least leader load and is never moved for balance. Its
+constant is five times a shared shard's, so other shards leave its nodes.

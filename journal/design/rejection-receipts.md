@@ -42,3 +42,17 @@ These were only reasoned about.
 | No window, with the waiters' shards pacing themselves by acknowledgements | A foreground item makes the hub acknowledge retries that it has only queued. |
 | Acknowledgements as receipts | The same, for rejections. |
 | Yielding without a time limit | Exits produce sweeps in proportion to the foreground work, so a lasting overload would let them grow without bound. |
+
+## Details as of 0.4
+
+An upgrade's rejections leave in pages of 64, which the waiters' shard stores until it has time to deliver them. Only as many are outstanding as keep the component busy with retries: 256 to 8,192.
+A shard that delivers none for 150 ms, or a component that serves none, holds no other waiter.
+
+Retries stay in memory, unacknowledged, until their turn. A foreground message on the same channel moves them to their inbox.
+
+From the third consecutive rejection on, a handler runs after a back-off that doubles from 1 ms to 1 s. If a component's rejected calls keep multiplying,
+their delays add up, which slows it to one rejection a second for each callee. A new proof ends the back-off of its receiver's `Failed` rejections.
+If they multiply, or the proof is in an upgrade's arguments, it does so only for calls to the terminated component and for its errors.
+
+A settled promise serves 128 of its waiters at once, and the rest as a task of its owner. That delays no other promise. A timer or a
+[termination proof](../../docs/ordering.md) waits for the task only if it may reach their receiver. Waiters that are added later prolong neither wait.

@@ -53,3 +53,20 @@ drain; we did not find out which caused it.
 
 What remains is the receiver's own shards: they leave a node that gets the hub only while the hub's snapshot is arriving. Moving
 them first was not tried.
+
+## Details as of 0.4
+
+When a worker's applied entries exceed 64 MiB, each group drops the older half of its own, as far as
+the state store has flushed them. A flush is requested only if that frees too little. A leader keeps up
+to 1 GiB for a lagging follower, or the size of its snapshot if that is larger, and a quarter as much if its node is down.
+It keeps less than half of its disk's free space. If the entries beyond the 64 MiB take an eighth of the space above half the reserve, it proposes nothing until they are truncated.
+It reads at most 128 of those entries, or about 128 KiB, in one step.
+
+A follower that needs truncated entries gets a snapshot in chunks of 256 KiB, at most four of them
+unacknowledged. A worker sends up to four snapshots at a time, at 32 MiB/s in all. The follower deletes
+its rows, writes the chunks in place, and replaces its log after the rows are flushed. After a crash it
+discards a partial snapshot and asks for another. Background threads read and write the chunks. A chunk
+is acknowledged once it is written, so a slow disk slows the transfer and queues 1 MiB at most.
+
+A move that starts with all of its replicas available uses a quarter of that rate, until the log since its
+snapshot reaches 128 MiB.

@@ -63,3 +63,14 @@ passes, under overload too. They do not measure capacity.
 Exporting the references took 73 s of each set-up, with a quarter of the nodes' CPU samples in compaction. In a 6 s profile of
 the second run's storm, the escrows' worker threads spent 40% of their samples in RocksDB (10% in Bloom filter probes alone)
 and 7% in guest code.
+
+## Details as of 0.4
+
+| Check | Evidence |
+|---|---|
+| G1, G5 | Each single call returns its position among the target's deliveries. Each component reports its final count. |
+| G2 | The hub's local names for every member, and for a sample of its objects in both incarnations. |
+| G3 | Each run of each waiter's handler. Closing the contracts settles every promise that is still open, so a lost watcher is found too. |
+| G4 | The incarnation and compiled version in each reply, the answer to each upgrade, and what about 2,000 old references reach afterwards. |
+| G6 | Each proof, `Terminated` rejection and release of funds. They are read before the surviving contracts close. |
+| Funds | Each account's final balance equals its deposit plus its committed legs, and nothing is locked. Escrows report the legs of terminated contracts. |

@@ -172,3 +172,21 @@ The aim was 50 ms of CPU time for a seed. The first version took 69 to 87 ms, an
 links. The profile is flat: 85% is inside the nodes, 22% in replication, 19% in kernel slices (8% in guests), 10% in applying write
 sets. With no single cost to remove, most runs became shorter (30 to 160 steps, mean 67, from a mean of 100) and only half keep the
 teardown. That gives 56 ms. All figures are from a heavily shared machine.
+
+## Details as of 0.4
+
+| Area | Choices |
+|---|---|
+| Cluster | 3 or 5 replicas, 3 to 8 founders, 1 to 4 shards, 1 to 3 workers in each process |
+| Limits | Ordinary or tiny caches, logs, log entries, queues, quotas, slices and sweep rates, so that eviction, truncation, snapshots, refusal and throttling are common. Slices end by estimated cost, or by a clock that stalls at random |
+| Programs | Native guests that use every syscall at random. They yield, trap, abort, flood, retry, forge names, exit, and spawn and upgrade each other |
+| Clients | Sessions that pipeline, resend, use idempotency keys, shed load, release names, and close, expire or are taken over with calls in progress |
+| Administration | Slow, failing, incompatible and dry-run upgrades; rollback, migration, suspension, termination of components and of trees, redelivery |
+| Rollouts | Two concurrent drivers that crash, halt, resume and abort, while other clients upgrade the same components |
+| Backup | A cut under traffic and faults. It is restored onto another random cluster, by a client that crashes, and the run continues there |
+| Network | Loss, duplication, reordering by up to 3 s, slow links, isolation, two-way and one-way partitions, single broken links |
+| Processes | Power loss of one node or of all, kills, graceful shutdowns, pauses, blocked worker threads |
+| Disks | Slow, stalled, wiped, rolled back. A power loss keeps a prefix of the unsynced log, and independently the old or the new state |
+| Clocks | Drift of up to 30%, and wall-clock jumps of up to a day in either direction |
+| Data loss | In one seed of six, all but one replica of a group are then destroyed under traffic, often with the survivor cut off. The operator forces the recovery under further faults, and replaces the shards that cannot serve |
+| Membership | Added, drained, removed and destroyed nodes; added shards |

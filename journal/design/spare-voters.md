@@ -41,3 +41,8 @@ took 7.1 ms, against less than 5 with every append sent at once.
 2 ms of a commit have passed. The peak of `call` on three nodes was also lower in [two of three runs](event-loop-sharing.md#each-changes-gain), which was not explained.
 
 A leader that syncs lazily should meet the limit, since its own sync takes only 1 ms more. That is reasoned only.
+
+## Details as of 0.4
+
+With `spare_append_delay_ms`, only the fastest followers that complete a majority get each append at once. Other voters get one batch in each such interval,
+or as soon as an entry has taken twice the usual time. They take over that role when they acknowledge first.

@@ -94,3 +94,20 @@ hub's preferred leader.
 So the share found the right node, but late, and the failback undid the gain. A node yields at 7%, and the leader's own peak can come within 4 points of that at
 any time. [Steal time also follows load](hot-nodes.md), so a node looks healthy once it has yielded. The failback now waits for 90 s after the last such difference,
 and the peak halves in 15 s again. Stalls count from 7 ms instead of 10, because a throttled VM stalls for 8 to 20 ms at a time. **These values were not measured separately.**
+
+## Details as of 0.4
+
+Each node also measures the share of the last second that it lost to its machine. Its own load does not count.
+
+| Cause | Lost time, up to 50 ms for each sample | Not measured |
+|---|---|---|
+| Steal time, CPU throttling, other processes | Each stall of the event loop or a worker, beyond 7 ms | Under 200 packets and requests a second |
+| A slow network | Every 150 ms, the round trip to most of its groups' nodes, beyond 20 ms | Over 7 MB/s between nodes |
+
+Its packets report the peak of that share, which halves in 15 s. At 7%, a node logs `node is starved`. It hands each
+leadership to the eligible follower with the lowest peak, once its share is 7% plus twice that peak. So a condition that
+all replicas have moves nothing. A node with a thread that uses over half of a core keeps its leaderships.
+
+Leadership returns to the preferred leader about 4 s after that node is back, once it has been eligible for 1 s and no learner
+is catching up. The delay doubles, up to 2 minutes, each time that the same process loses it again. It also waits until 90 s after
+that node's peak last exceeded the leader's by over 4 percentage points, and the leader logs `postponing failback`. A dedicated shard first finishes its rejections and clean-up.
