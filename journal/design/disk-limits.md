@@ -97,3 +97,5 @@ the reserve, so it refuses no client. Stalling writes in RocksDB was rejected: i
 ## What remains
 
 The quota does not slow a component that only overwrites its rows. Whether such writes can build as large a backlog was not measured.
+
+The manual asks for 4 GiB for each node because under heavy writes its log and uncompacted files alone take about 400 MB.

@@ -47,3 +47,16 @@ only if all pass. The kernel learns of the recovery from the Raft term, which th
 
 The first version reported conflicts that did not exist, because it read a table that a kernel loads only when it
 starts serving. The test that expects a refusal passed; the one that expects service did not.
+
+## Details as of 0.4
+
+| A founder that has not started | Result |
+|---|---|
+| Is not a founder of the control group, and 16 witnesses have answered | Its shards form without it after 10 s. It is then replaced like a failed node, or joins when it starts. |
+| Is one, or the cluster has fewer than 18 founders | `cluster status` names it for shard 0. Start it, or [vouch](../../docs/deployment.md#on-several-machines) for each node that waits for it. Each needs its own permit. |
+| Shares a shard with a node that restarted during those 10 s | The same, for that shard. |
+
+A node that is not a founder joins when it starts, through a founder. A node that restarts with
+another address announces it in the same way, and its peers pass the address on without the control group. The control group's
+nodes keep contacting every node that is down, so one that knows no current address rejoins too. A node with an empty disk serves nothing until it has
+heard from a peer, and each of its groups adds it again as a new learner.

@@ -61,3 +61,8 @@ that has lost its majority is left where it is.
 
 A dedicated shard starts on the node with the least leader load and is never moved for balance. Its
 constant is five times a shared shard's, so other shards leave its nodes.
+
+`add-shard` waits until a node is up for each replica and the shard has a leader. If a chosen node dies first, the shard
+is created elsewhere under a new ID; during a restore it forms on the other nodes after 10 s. The command then waits up to 5 s for every node to have the new map. A leader that
+was cut off for longer refuses to spawn into the shard, with `UnknownShard`, until it has the map. The Rust client and
+the command line then retry; a component must do so itself.

@@ -39,3 +39,9 @@ Failover under load, in simulated time, from the crash to a ready leader, over 1
 We expected the pre-votes of a leader that has stepped down to tell everyone so. They do not reach
 learners, and a stalled disk withholds them. Without heartbeats nothing else corrects such a belief, so
 every replica without a leader now says so explicitly.
+
+## Details as of 0.4
+
+The commit index travels with the next append and is never stored. If a follower lacks an entry or the
+commit index and makes no progress for 100 ms, the leader sends an empty append, which also detects
+lost messages. Once all live followers are current, a group has no messages and no timers.

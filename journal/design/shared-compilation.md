@@ -80,3 +80,9 @@ One delivery of map inserts, on one machine, by the [slow-step log](../../docs/m
 | 130,000 | 224; 253 |
 
 **This is not fixed.** A delivery is one atomic write set, so dividing it needs entries that take effect together. The limits page states the cost.
+
+## Details as of 0.4
+
+One node compiles each uploaded module, at low priority, and the others fetch the machine code from it through a tree. It is the live node with the
+lowest ID, preferring those that lead no shard, and then those without a dedicated shard. A node compiles by itself if its source is silent for 1 s, runs another
+version of the compiler, or has an incompatible processor.
