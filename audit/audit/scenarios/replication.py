@@ -99,7 +99,7 @@ async def run_replica_count_changes(context: Context) -> None:
             context.record_violation(f"replicas: set-replicas {replica_count} failed: {result.stderr}")
         await context.require_recovery(f"a change to replica_count={replica_count}")
         replica_counts = [len(shard["replicas"]) for shard in await cluster.list_shards()]
-        if set(replica_counts) != {replica_count}:
+        if replica_counts != [5, *[replica_count] * 3]:  # The control group is first, and keeps five voters.
             context.record_violation(f"replicas: replica_counts={replica_counts} after set-replicas {replica_count}")
     await faults.wipe_node(context, (await cluster.get_shard_status(1))["leader"], 0.3)
     await context.require_recovery("an empty disk after the count has risen from 1 to 3")

@@ -174,7 +174,9 @@ fn forced_recovery_restarts_a_shard_from_its_last_replica() {
 /// The even shards are on nodes 4 to 6, and the other groups on nodes 1 to 3.
 #[test]
 fn replacing_a_stale_shard_keeps_the_data_of_the_others() {
-    let cluster = TestCluster::start(6);
+    let cluster = TestCluster::start_with(6, |options| {
+        options.node_arguments.push("--extra-control-voters=false".into());
+    });
     cluster.run("deploy kept counter_v1.wasm --shard 1");
     let lost_component =
         cluster.run_json("deploy lost counter_v1.wasm --shard 2")["component"].take();

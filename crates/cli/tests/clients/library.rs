@@ -294,7 +294,11 @@ struct LaggingLeader {
 }
 
 async fn create_shard_during_partition() -> LaggingLeader {
-    let cluster = TestCluster::start_with(6, |options| options.is_partitionable = true);
+    let cluster = TestCluster::start_with(6, |options| {
+        options.is_partitionable = true;
+        // With five voters, the control group would share a node with every shard.
+        options.node_arguments.push("--extra-control-voters=false".into());
+    });
     let module = cluster.run("upload counter_v1.wasm").parse().unwrap();
     let operator = Operator::new(&cluster.connect().await);
     let shards = operator.get_client().get_topology().shards.clone();
