@@ -152,6 +152,7 @@ open bugs.
 - [One run on 1,000 machines](design/thousand-machines.md)
 - [Timers behind earlier messages](design/timer-order.md)
 - [Timers without a wall clock](design/timers.md)
+- [Release 0.4 against 0.3, on 80 nodes of one machine](design/trading-day-runs.md)
 - [Other traffic shapes, and why a busy hub collapses](design/traffic-shapes.md)
 - [Upgrading to and from modules that declare no layouts](design/undeclared-layouts.md)
 - [Unknown fields: carried in the value, or kept in place](design/unknown-fields.md)
