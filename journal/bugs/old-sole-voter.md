@@ -37,6 +37,9 @@ The rule depends on the map, not on the founders: the sole survivor of a forced 
 **What remains.** A client that keeps a revoked token, and reaches only the image, is served by it. A cluster that grew under an earlier release shares its old tokens with such images until
 an operator rotates them. Revoking them at the upgrade would stop all traffic, and the image usually holds the old binary, which no rule of ours can change.
 
+**The first `cluster grow` sent its request once.** A node without a control leader drops a request and later resets the route, so the command hung for its whole timeout
+if it ran within a second of a restart, which is how an interrupted growth is continued. Two of twelve runs with random kills showed it. The admission is idempotent, and now takes the client's resending path.
+
 ## Tests
 
 `image_from_any_time_of_the_growth_does_not_serve_a_token_of_the_grown_cluster`, `isolated_disk_from_before_a_higher_replica_count_does_not_lead` and `isolated_copy_of_a_sole_founder_without_seeds_does_not_lead` in `crates/host/tests/cluster/replica_count.rs`;

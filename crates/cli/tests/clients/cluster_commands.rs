@@ -79,6 +79,18 @@ fn single_node_warns_until_added_nodes_hold_its_replicas() {
 }
 
 #[test]
+fn growth_waits_for_the_election_after_a_restart() {
+    let (cluster, founder) = (TestCluster::start(1), NodeId(1));
+    cluster.nodes.add_node().unwrap();
+    cluster.nodes.kill_node(founder).unwrap();
+    cluster.nodes.start_node(founder).unwrap();
+    let address = cluster.nodes.get_client_address(founder).unwrap();
+    wait_until(|| std::net::TcpStream::connect(&address).is_ok());
+    cluster.run("cluster grow");
+    wait_until(|| read_status(&cluster).contains("2 of 2 nodes"));
+}
+
+#[test]
 fn sole_founder_on_a_store_from_before_the_growth_waits_without_configured_seeds() {
     let (cluster, founder) = (TestCluster::start(1), NodeId(1));
     cluster.run("deploy counter counter_v1.wasm");

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use vatwork_api::token::hash_token;
 use vatwork_client::{Error, Operator};
-use vatwork_types::{NodeId, TokenId, control::ControlRequest, request::RequestError};
+use vatwork_types::{TokenId, control::ControlRequest, request::RequestError};
 
 use super::token_renewal::{TokenRenewal, fetch_map, load_node_config};
 use crate::{
@@ -58,7 +58,7 @@ pub fn grow_cluster(
         let Some(renewal) = connection.apply_timeout(renewal).await? else {
             return Ok(BTreeMap::new());
         };
-        if let Some(refusal) = request_admission(operator, node, connection).await? {
+        if let Some(refusal) = request_admission(operator, connection).await? {
             renewal.cancel()?;
             return Err(refusal).context("nothing has changed");
         }
@@ -78,14 +78,13 @@ pub fn grow_cluster(
 /// Returns the refusal if no node has asked to join within the timeout.
 async fn request_admission(
     operator: &Operator,
-    node: NodeId,
     connection: &ConnectionOptions,
 ) -> Result<Option<Error>> {
     let deadline = Instant::now() + Duration::from_secs(connection.timeout);
     let mut has_announced_wait = false;
     loop {
         let request = async {
-            match operator.send_control_to_node(node, ControlRequest::AdmitSecondNode).await {
+            match operator.send_control(ControlRequest::AdmitSecondNode).await {
                 Err(error @ Error::Refused(RequestError::Conflict { .. })) => Ok(Some(error)),
                 result => result.map(|_| None),
             }
