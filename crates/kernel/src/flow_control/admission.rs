@@ -103,12 +103,14 @@ impl QueueLoad {
         self.lane_count = self.lane_count + u64::from(new_length > 0) - u64::from(old_length > 0);
     }
 
-    /// The delay of a message behind `lane_length` others in its lane. `None` without an overload.
-    pub fn predict_delay(&self, lane_length: u64) -> Option<Duration> {
+    /// The delay of a message behind `lane_length` others in its lane. `None` without an overload, which also
+    /// expires in a queue that has stalled.
+    pub fn predict_delay(&self, lane_length: u64, now: MonotonicTime) -> Option<Duration> {
         // Lanes take turns. The message in service is not counted, so that one can wait behind it.
         let lane_count = self.lane_count + u64::from(lane_length == 0);
         let turn_count = ((lane_length + 1) * lane_count - 1).min(self.message_count);
-        self.detector.is_overloaded().then(|| self.estimate_delay(turn_count.saturating_sub(1)))
+        let is_overloaded = self.detector.is_overloaded_at(now);
+        is_overloaded.then(|| self.estimate_delay(turn_count.saturating_sub(1)))
     }
 
     pub fn record_departure(&mut self, now: MonotonicTime) {
@@ -167,11 +169,16 @@ impl Admission {
     }
 
     /// For a message that has `lane_length` others of its sender ahead of it in the inbox of `owner`.
-    pub fn describe_queue(&self, owner: HolderId, lane_length: u64) -> QueueState {
+    pub fn describe_queue(
+        &self,
+        owner: HolderId,
+        lane_length: u64,
+        now: MonotonicTime,
+    ) -> QueueState {
         let Some(load) = self.loads.get(&owner) else { return QueueState::default() };
         QueueState {
             byte_count: lane_length * LANE_MESSAGE_BYTES + load.message_count * INBOX_MESSAGE_BYTES,
-            ..QueueState::from_delay(None, load.predict_delay(lane_length))
+            ..QueueState::from_delay(None, load.predict_delay(lane_length, now))
         }
     }
 
@@ -277,7 +284,11 @@ mod tests {
         for (lane_count, lane_length, expected_ms) in
             [(1, 2000, 1999), (1, 0, 0), (10, 20, 208), (10, 0, 9), (500, 0, 499)]
         {
-            let state = create_overloaded_hub(lane_count).describe_queue(HUB, lane_length);
+            let state = create_overloaded_hub(lane_count).describe_queue(
+                HUB,
+                lane_length,
+                MonotonicTime(2_000_000),
+            );
             assert!(state.is_overloaded);
             assert_eq!(state.delay.as_secs_f64().mul_add(1e3, 0.5) as u64, expected_ms);
         }

@@ -51,8 +51,8 @@ impl<K: Eq + Hash> LaneLoads<K> {
     }
 
     /// The wait of an entry behind `lane_length` others in its lane. `None` without an overload.
-    pub fn predict_delay(&self, lane_length: u64) -> Option<Duration> {
-        self.load.predict_delay(lane_length)
+    pub fn predict_delay(&self, lane_length: u64, now: MonotonicTime) -> Option<Duration> {
+        self.load.predict_delay(lane_length, now)
     }
 }
 
@@ -85,8 +85,8 @@ impl FlowLoads {
     }
 
     /// The wait of the next item of `flow`, if it has a queue and its channel is overloaded.
-    pub fn predict_delay(&self, flow: Flow) -> Option<Duration> {
+    pub fn predict_delay(&self, flow: Flow, now: MonotonicTime) -> Option<Duration> {
         let flows = self.0.get(&flow.peer)?;
-        flows.predict_delay(*flows.lengths.get(&flow)?)
+        flows.predict_delay(*flows.lengths.get(&flow)?, now)
     }
 }

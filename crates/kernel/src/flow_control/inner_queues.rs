@@ -34,25 +34,26 @@ impl Kernel {
         if self.find_local_sender(message.sender).is_some_and(|holder| holder.is_session) {
             return;
         }
-        let target = Some(self.get_component_id(component));
+        let (target, now) = (Some(self.get_component_id(component)), self.now.monotonic);
         self.report_lanes(message, (Queue::Inbox(component), lane_length), |admission, length| {
-            QueueState { target, ..admission.describe_queue(component, length) }
+            QueueState { target, ..admission.describe_queue(component, length, now) }
         });
         if let Some(Resolver { promise, creator, .. }) = message.reply {
             let destination = Destination::Results(creator);
             let flow = Flow { sender: component, peer: promise.shard, destination };
             let state =
-                QueueState::from_delay(target, self.admission.flow_loads.predict_delay(flow));
+                QueueState::from_delay(target, self.admission.flow_loads.predict_delay(flow, now));
             self.report_queue(message, (Queue::Flow(flow), Some(message.sender)), &state);
         }
     }
 
     /// The component that `request` spawns waits for its first `start`.
     pub(crate) fn record_queued_spawn(&mut self, request: &Message) {
-        let lane_length = self.admission.spawns.add_entries(request.sender, 1, self.now.monotonic);
+        let now = self.now.monotonic;
+        let lane_length = self.admission.spawns.add_entries(request.sender, 1, now);
         let parent = (!request.sender.holder.is_session).then(|| request.sender.to_component());
         self.report_lanes(request, (Queue::Spawns, lane_length), |admission, length| {
-            QueueState::from_delay(parent, admission.spawns.predict_delay(length))
+            QueueState::from_delay(parent, admission.spawns.predict_delay(length, now))
         });
     }
 
@@ -60,7 +61,7 @@ impl Kernel {
     pub(crate) fn record_queued_item(&mut self, flow: Flow, message: Option<&Message>) {
         self.admission.flow_loads.add_items(flow, 1, self.now.monotonic);
         if let Some(message) = message {
-            let delay = self.admission.flow_loads.predict_delay(flow);
+            let delay = self.admission.flow_loads.predict_delay(flow, self.now.monotonic);
             let state = QueueState::from_delay(message.target.get_component(), delay);
             self.report_queue(message, (Queue::Flow(flow), Some(message.sender)), &state);
         }

@@ -171,9 +171,9 @@ impl Kernel {
             let lane = self.select_message_lane(holder, message);
             let bounds = self.store.get(LaneKey(holder, lane));
             let lane_length = bounds.map_or(0, |bounds| count_foreground_messages(lane, bounds));
-            state = self.admission.describe_queue(holder, lane_length);
+            state = self.admission.describe_queue(holder, lane_length, now);
         } else {
-            state = self.admission.describe_queue(session, 0);
+            state = self.admission.describe_queue(session, 0, now);
             state.byte_count += self
                 .get_flow_backlog(Flow::from_message(self.get_location(target), message))
                 .map_or(0, |(byte_count, _)| byte_count);

@@ -6,5 +6,6 @@ mod load;
 mod overload;
 mod sequences;
 mod simulation;
+mod stalls;
 mod tolerance;
 mod trades;
