@@ -174,7 +174,7 @@ impl Kernel {
         if let Event::Message(message) = &event {
             self.remove_charge(get_message_charge(message));
             if message.target == Identity::Spawner {
-                self.admission.spawns.remove_entry(message.sender, self.now.monotonic);
+                self.record_spawn_departure(component, message.sender);
             }
             if message.retry.length > 0 {
                 self.adjust_queued_retries(component, -1);

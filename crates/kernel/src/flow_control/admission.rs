@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use vatwork_types::{
     ComponentId, MonotonicTime,
@@ -139,6 +139,8 @@ pub struct Admission {
     pub shard_load: super::shard_load::ShardLoad,
     /// The components that wait for their first `start`, with a lane for each parent.
     pub spawns: LaneLoads<Sender>,
+    /// Those that have left `spawns` to wait for their modules.
+    pub(super) blocked_spawns: FxHashSet<HolderId>,
 }
 
 impl Admission {
@@ -150,6 +152,7 @@ impl Admission {
             flow_loads: FlowLoads::default(),
             shard_load: Default::default(),
             spawns: LaneLoads::default(),
+            blocked_spawns: FxHashSet::default(),
         }
     }
 

@@ -33,9 +33,14 @@ impl<K: Eq + Hash> LaneLoads<K> {
     }
 
     pub fn remove_entry(&mut self, lane: K, now: MonotonicTime) {
+        self.withdraw_entry(lane);
+        self.load.record_departure(now);
+    }
+
+    /// Removes an entry of `lane` that has not been served.
+    pub fn withdraw_entry(&mut self, lane: K) {
         let length = self.lengths.get_mut(&lane).expect("the entry was counted");
         self.load.resize_lane(*length, *length - 1);
-        self.load.record_departure(now);
         *length -= 1;
         if *length == 0 {
             self.lengths.remove(&lane);

@@ -12,7 +12,8 @@ use super::{
 use crate::{
     Kernel,
     channels::flows::{Destination, Flow},
-    identity::{HolderId, Message, Resolver, Sender},
+    identity::{HolderId, Identity, Message, Resolver, Sender},
+    storage::rows::Lane,
 };
 
 #[derive(Clone, Copy, Hash)]
@@ -55,6 +56,22 @@ impl Kernel {
         self.report_lanes(request, (Queue::Spawns, lane_length), |admission, length| {
             QueueState::from_delay(parent, admission.spawns.predict_delay(length, now))
         });
+    }
+
+    /// The request at the head of `component`'s admin lane waits for a module. If it is a spawn, it leaves their
+    /// queue: later spawns pass it, so it predicts no delay for them.
+    pub(crate) fn record_module_wait(&mut self, component: HolderId) {
+        let request = self.store.peek_message(component, Lane::Admin);
+        if request.target == Identity::Spawner && self.admission.blocked_spawns.insert(component) {
+            self.admission.spawns.withdraw_entry(request.sender);
+        }
+    }
+
+    /// The spawn of `component` by `parent` has left its admin lane.
+    pub(crate) fn record_spawn_departure(&mut self, component: HolderId, parent: Sender) {
+        if !self.admission.blocked_spawns.remove(&component) {
+            self.admission.spawns.remove_entry(parent, self.now.monotonic);
+        }
     }
 
     /// A foreground item has joined the queue of `flow`.

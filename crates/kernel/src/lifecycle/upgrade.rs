@@ -94,6 +94,7 @@ impl Kernel {
             return self.scheduler.block_lane(component, Lane::Admin);
         }
         let Poll::Ready(module) = self.load_module(hash, component) else {
+            self.record_module_wait(component);
             return self.scheduler.block_lane(component, Lane::Admin);
         };
         if options.dry_run && module.is_ok() {

@@ -248,3 +248,44 @@ async fn admitted_trades_meet_their_deadline_when_contracts_saturate_every_shard
 async fn admitted_trades_meet_their_deadline_when_contracts_take_every_execution_slot() {
     check_threefold_overload(Bottleneck::YieldingContracts, Cause::DownstreamQueue).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn spawns_that_wait_for_the_registry_do_not_close_a_hub_whose_module_is_stored() {
+    let mut simulation = Simulation::new(1, 0).await;
+    let account = register_account(&mut simulation);
+    let [stored_hub, blocked_hub] = [(); 2].map(|()| {
+        let contract = register_contract(&mut simulation, Bottleneck::Hub);
+        register_hub(&mut simulation, contract, false)
+    });
+    let cluster = &mut simulation.cluster;
+    let Response::Imported(spawner) =
+        cluster.run_operation(SessionOperation::Import(Capability::Spawner))
+    else {
+        panic!("the Spawner was not imported");
+    };
+    let mut outcomes = vec![cluster.try_spawn(1, account, false)];
+    let hub_modules = [stored_hub].into_iter().chain([blocked_hub; 8]);
+    outcomes.extend(hub_modules.map(|module| cluster.try_spawn(1, module, Slot(spawner))));
+    let roots = outcomes.into_iter().map(|outcome| from_value::<Spawned>(&outcome.unwrap()).root);
+    let components = roots.map(|root| cluster.identify_owner(root)).collect();
+    let roots = simulation.import_roots(&create_shedding_options(), [(1, components)]).await;
+    let (account, hubs) = roots[0].split_first().unwrap();
+    let [mut trades, mut blocked_trades] = [&hubs[..1], &hubs[1..]].map(|hubs| {
+        let paths = hubs.iter().map(|hub| vec![hub.clone(), account.clone(), account.clone()]);
+        Load::new(paths.collect(), "trade", 0, Pacing::CallsPerSecond(50.0))
+    });
+    simulation.run_loads(&mut [&mut trades], 1000).await;
+
+    simulation.cluster.is_registry_down = true;
+    simulation.run_loads(&mut [&mut trades, &mut blocked_trades], 1000).await;
+    simulation.run_loads(&mut [&mut trades], 8000).await;
+    simulation.finish_loads(&mut [&mut trades]).await;
+    assert_eq!((trades.list_refusals(0..u64::MAX).len(), blocked_trades.count_results()), (0, 0));
+
+    simulation.cluster.is_registry_down = false;
+    simulation.restart_leader(1);
+    simulation.finish_loads(&mut [&mut blocked_trades]).await;
+    assert!(blocked_trades.count_results() > 0);
+    simulation.cluster.run_until_idle();
+    simulation.cluster.audit_state();
+}
