@@ -483,6 +483,7 @@ open bugs.
 - [A stale position file made intact stores count as damaged](bugs/stale-synced-position.md)
 - [A stall renews every session](bugs/stall-renews-sessions.md)
 - [One stalled disk stopped upgrades, and status said healthy](bugs/stalled-disk.md)
+- [A stalled queue closed a healthy hub](bugs/stalled-queues-close-a-hub.md)
 - [An outage of the control group expired a connected Rust session](bugs/starved-keep-alive.md)
 - [A stopped survivor's map supersedes its successor](bugs/stopped-survivor-map-prevails.md)
 - [A stopped survivor deletes the replica of its successor](bugs/stopped-survivor-returns.md)

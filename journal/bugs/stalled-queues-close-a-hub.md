@@ -17,3 +17,8 @@ Both were found by a model that tested [admission by trace](../design/entry-poin
 - **Fix.** A spawn that waits for its module leaves the measured queue, without counting as a departure. It still makes its shard [report full load](../design/spawn-placement.md).
 - **Rejected, by reasoning.** A lane for each parent and module: an empty lane still waits for one turn of each blocked lane.
 - **Test.** `admission::trades::spawns_that_wait_for_the_registry_do_not_close_a_hub_whose_module_is_stored` had 396 refusals of about 450 trades, and now has none.
+
+## Left open
+
+A suspended account still closes its hub once its queue is full, at about 16,000 messages of that hub: 88% of 500 calls/s to ten accounts were refused until the resume.
+A method is refused whatever its arguments, and nothing else bounds that queue.
