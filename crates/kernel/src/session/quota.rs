@@ -50,7 +50,8 @@ impl Kernel {
         match self.get_client_quota() {
             quota_bytes if client_bytes > quota_bytes => Err(format!(
                 "the token's sessions in shard={} store client_bytes={client_bytes}, which exceeds \
-                 client_quota_bytes={quota_bytes}; see `vatwork session list`",
+                 client_quota_bytes={quota_bytes}; see `vatwork session list`, and \
+                 `vatwork list --problems` for the dead letters of its messages",
                 self.shard
             )),
             _ => Ok(()),

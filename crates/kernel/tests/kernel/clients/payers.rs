@@ -67,7 +67,10 @@ fn failures_behind_a_router_count_toward_the_client_even_after_its_session_has_c
             let root = process.import_root(client, router_id);
             process.run_command(client, None, create_call(root, "add", 0))
         };
-        assert_invalid(call_router(&mut client, 2, "second"), "client_quota_bytes=1048576");
+        let refusal = call_router(&mut client, 2, "second");
+        assert_invalid(refusal.clone(), "client_quota_bytes=1048576");
+        // `vatwork session list` does not show these letters, which belong to no session.
+        assert_invalid(refusal, "dead letters");
         assert_eq!(call_router(&mut client, 3, "other"), create_total(0));
         let admin = if follows { router.admin } else { ledger.admin };
         for sequence in 1..=500 {
