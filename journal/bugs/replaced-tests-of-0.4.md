@@ -15,5 +15,19 @@ Models that had not written the replacements compared them with the originals, m
 | `released_data` for formats 1 and 2 | `rollout rollback`, and the fulfilment of an old pending promise. | Open. |
 | `revocation_misses_node --removed-node`, and the fault tests' `wait_until_leading` | What the manual now lists as a limit; a starved node is restarted after the timeout. | Accepted. |
 | `forced_shard_sends_to_a_later_shard_after_comparing_their_channel` | It was deleted with the late comparisons. | Not replaced. |
+| `costly_result_suspends_watcher`, `costly_error_suspends_watcher`, and four reproductions with costly arguments | The entry point is now unmarked, so it cannot suspend. A marked one, or a deployed module with `on_trap = suspend`, is suspended by input that 0.3 rejected. | A [documented break](../design/must-complete.md). |
+| `http-order-failover`, and the kernel's test of sequential calls | The order between two clients. | A [documented break](../design/payers.md). |
+| `stress/retries_prolong_refusal` | That a client whose sends lack credit gets 429. It now waits. | The same. No test covered [sends that 0.3 saved](shared-lane-credit.md#sends-of-release-03); one does now, and fails. |
+| `a_leader_stays_after_a_single_stall` | A stall of 400 ms. It has 90, because a busy leader is now replaced after 100. | Accepted for the failover target. |
+| `a_delivery_that_freezes_every_leader_commits` | Progress while every leader's whole process stalls for seconds. Only worker threads stall now. | A delivery can no longer cause that. |
+| `restarts_reset_the_timeout_and_do_not_lengthen_it` | A failover within 1 s after repeated restarts. Its replacement has only pauses. | Restored. |
+| `the_idle_cost_of_a_node_does_not_grow_with_the_cluster` | A voter of the control group may send 46 packets a second to 12 peers, instead of 18 to 8. | Accepted for five voters. |
+| 14 reproductions, `random_recoveries`, and the simulator's runs that lose data | They turn the fourth and fifth control voters off, so they do not cover a recovery with the default control group of five or more nodes. | Open. |
+| `stream_to_an_unresolved_promise_stalls_alone_until_that_resolves` | That the stream stops. It may queue 8 MiB in 4 s instead of 4, and keeps growing. | The cost of [detecting that cycle](credit-cycle-through-promise.md). |
+| The kernel's `RandomRun` of deadlines | That no call is refused. It resends after a refusal. | Follows from refusing a backlog of 750 ms instead of 4 s. |
+| `exits_of_a_tree_do_not_delay_the_proof_of_a_bystander` | A backlog of 10,000 jobs. It has 4,000, for as many exits. | Accepted. |
+| `known/flood_evicts_handshake`, `connectors/promise_chain_limit`, `disk_loss_during_demotion`, `constant_retry_loops_accumulate_backoff --bystander`, and three `expected_failure_of_*` tests | They failed. They now assert the existing behaviour, or are deleted. | Stated limits, not fixes. |
 
 `one_way_result_from_release_0_2` and `unchecked_upgrade --swap` now pass because they assert the existing behaviour, which the manual states. Neither is a fix.
+
+`endless_and_multiplying_retries_add_a_few_rows_a_second_at_most` allows a third more rows, and hides no regression: release 0.3 also has four rows for each loop (493 in each of four tables).

@@ -180,3 +180,16 @@ fn repeated_pauses_do_not_delay_a_failover() {
         assert_fast_failover(&mut cluster, node);
     }
 }
+
+#[test]
+fn repeated_restarts_do_not_delay_a_failover() {
+    let mut cluster = start_cluster(3);
+    pause_leader_repeatedly(&mut cluster, 6);
+    for _ in 0..4 {
+        cluster.crash_node(LEADER);
+        cluster.run_for(Duration::from_secs(2));
+        cluster.start_node(LEADER);
+        cluster.run_for(Duration::from_secs(1));
+    }
+    assert_fast_failover(&mut cluster, LEADER);
+}
