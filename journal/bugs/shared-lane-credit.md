@@ -25,3 +25,11 @@ while the relay was suspended, together send over 256 MiB to a queue that does n
 **Cost.** HTTP sends that outrun a downstream component get 429 earlier, whichever client makes them.
 
 **Replaced.** Each [client has its own lane](../design/payers.md) after all, and the overdraft, the marks and the probes are deleted.
+
+## Sends of release 0.3
+
+Open, and found by a model acting as a tester. The sends that 0.3 saved stay in the common lane, and name no client. So every later sequential request must follow them, and joins that lane while it has
+messages. Without the overdraft, a delivery that lacks credit holds them all: after 60 sends of 400 KB to a router whose ledger is suspended, another token's call had no answer until the ledger
+was resumed. Release 0.3 answered it. Nothing is lost or reordered, and the lane is not used again once it is empty.
+
+Keeping the overdraft for that one lane would keep the mechanism that payers replaced, so the changelog has an upgrade step instead. `known/sends_of_release_0_3_hold_other_clients` shows the fault.
