@@ -75,6 +75,30 @@ In that run every table of over a million rows was rewritten, by unoptimized bui
 It could be removed: reversible conversions would let the kernel serve while a cursor advances, with the translation choosing by key. That needs conversion steps to be ordered against uncommitted batches, and backups
 of half-converted shards. It is worth building with the first real change of a large table.
 
+## The restart from 0.3 at full table size
+
+The target is a stall of at most 5 s. Three nodes of 0.3 with six shards ran 0.3's `bench settlement --scale 1 --config`: 6,000 components, 3 million references and 400,000 promises.
+During its warm-up all nodes got SIGTERM and started 0.4 (commit 8310906a, built without LTO). The kill was a SIGKILL of the first node that logged a conversion, for 0.3 s. One client in each shard made keyed
+HTTP calls. The stall lasts from the signal to the last shard's first reply from 0.4. The machine has 32 cores, and was shared.
+
+| Offered messages/s | Kill | Load average | Until the old nodes had exited | Stall |
+|---|---|---|---|---|
+| 25,000 | No | 297 | 1.2 s | 2.1 s |
+| 25,000 | Yes | 458, 411, 103 | 0.2, 0.3, 0.4 s | 1.7, 1.7, 2.1 s |
+| 25,000, on the busiest cores | Yes | 204 | 2.4 s | 3.9 s |
+| 8,000 | Yes | 65, 65 | 0.5, 0.5 s | 2.6, 2.7 s |
+| 8,000 | No | 51 | 1.4 s | 2.0 s |
+| 8,000, from 0.4 to 0.4 | No | 51 | 0.4 s | 0.9 s |
+
+Format 4 rewrites no large table. An ordered timer of 50 ms took at most 2.5 s. The hub's upgrade, 17 s later, had all waiters back after 20 s without a kill, as it had in the run from 0.4. With the kill it took 29 and 31 s, and
+at 25,000 messages/s, which overloaded these nodes, up to 189 s.
+
+Three runs with a kill continued to the checker. Every call was answered, and G1 to G7 and the funds held over 8.9 million events. It reported 51, 3 and 1 unexpected answers. The nine that it printed were unaffordable trades from before the restart,
+whose rejection had [the added cause](../bugs/tail-call-of-release-0-3.md) of an unknown outcome. That benchmark matches the exact list of causes, and so may an application.
+
+A smaller cluster was switched with work pending: three clients' HTTP sends and tail calls to suspended components, a component that `on_trap = suspend` had stopped, 60,000 rejections of an upgrade, dead letters, exit records and a soaking rollout.
+After SIGTERM and after SIGKILL, and after restoring a backup from each side of the switch, every acknowledged message arrived once and in order, and `recount` found no mismatch. One [delay](../bugs/shared-lane-credit.md#sends-of-release-03) was found.
+
 ## Review with the released binary
 
 Clusters were built with release 0.1, stopped or killed, and started with this build. Each continued, and recounted without a mismatch:
