@@ -239,3 +239,35 @@ added its own clients, so the busiest node used 89 to 94% of its cores.
 
 With earlier builds, a slow disk, clock skew and a rolling restart caused no stall. Nor did [moving the hub's shard](degraded-machines.md),
 which raised bystanders' worst p99 to 76 ms, and to 192 ms during the hub's upgrade.
+
+## Release 0.3: settlement on 80 machines
+
+Cloud VMs of 2 cores on shared hosts, at 25,000 messages/s. Their network tunnels use the same cores, an idle round trip takes 1 to 2.4 ms,
+and peers fell silent for 40 to 200 ms about ten times a second across the cluster. The hub has 3 million references and 200,000 open promises.
+
+```sh
+vatwork bench settlement --config client.toml --generators 4 --listen 0.0.0.0:7500
+```
+
+| Figure | Runs | Target |
+|---|---|---|
+| Trades' worst 1 s p99 during the hub's upgrade | 180; 276; 313 ms | A quarter of this: **missed** |
+| The same before the upgrade | 240; 204; 382 ms | |
+| Trades' median | 58; 76; 80 ms | 1.3 times a single call's: **missed** |
+| CPU per message | 1,096; 1,097; 1,104 µs | Half of this: **missed** |
+| Packets per message | 3.2; 3.0; 2.9 | |
+| 200,000 waiters resubscribed | 10.1; 8.8; 8.7 s | Half of this: **missed** |
+
+## Release 0.3: peaks on one machine
+
+Three nodes and the generator on a quiet 32-core VM, without the CPU that takes the disk's interrupts. The seeds were 7101 to 7103.
+
+```sh
+taskset -c 0-30 vatwork bench call --json --data-dir data --seed 7101 --concurrency 3072 --duration 4   # likewise chain and hub
+```
+
+| Workload | Thousands of messages/s | CPU per message, µs |
+|---|---|---|
+| `call` | 221; 213; 188 | 45; 46; 52 |
+| `chain` | 77; 86; 94 | 134; 119; 111 |
+| `hub` | 114; 118; 112 | 20; 19; 20 |
