@@ -278,6 +278,7 @@ open bugs.
 - [Idle records changed their value in a third version](bugs/idle-records.md)
 - [An open did not get the retention that it requested](bugs/ignored-retention.md)
 - [A mistyped component ID broke all later backups](bugs/import-from-absent-shard.md)
+- [A lagging map made a live component "not found"](bugs/import-with-a-lagging-map.md)
 - [Waiting imports blocked a session in a healthy shard](bugs/imports-block-session.md)
 - [`migrate` advised a rebuild that does not compile](bugs/impossible-rebuild-advice.md)
 - [A repeated `deploy` ran `#[init]` twice](bugs/interrupted-deploy.md)

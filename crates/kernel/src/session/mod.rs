@@ -277,20 +277,8 @@ impl Kernel {
         }
         if self.find_local_holder(component).is_some() {
             self.require_component(component)?;
-        } else if !self.is_known_shard(component.shard) {
-            let message = format!(
-                "component={component} cannot be imported: the cluster map of shard={} has no \
-                 shard={}",
-                self.shard, component.shard
-            );
-            return Err(RequestError::NotFound { message });
         }
         Ok(identity)
-    }
-
-    /// The cluster map can lag behind a shard that has already sent a frame.
-    fn is_known_shard(&mut self, shard: ShardId) -> bool {
-        self.lifecycle.get_shards().contains(&shard) || self.list_known_peers().contains(&shard)
     }
 
     fn import_identity(&mut self, session: HolderId, identity: Identity) -> Response {

@@ -3,8 +3,6 @@
 use vatwork_kernel::SHARD_FORMAT;
 use vatwork_types::format::FormatVersion;
 
-use vatwork_types::request::RequestError;
-
 use super::*;
 use crate::{
     garbage_collection::release_and_audit,
@@ -387,19 +385,4 @@ fn switch_reads_few_rows_of_a_large_reference_table_and_delays_no_message() {
     assert!(write_bytes < 20_000, "write_bytes={write_bytes}");
     assert_eq!(scenario.count_tree_nodes(), node_count);
     scenario.assert_timer_awaits_payment(payer, 2);
-}
-
-#[test]
-fn import_from_a_shard_that_does_not_exist_is_refused_and_opens_no_channel() {
-    let mut client = Client::new(2);
-    let import = SessionOperation::Import(Capability::Root("c9.1.1".parse().unwrap()));
-    let request_id = client.send_operation(import);
-    client.run_round();
-    let response = client.find_final_response(request_id);
-    assert!(
-        matches!(response, Some(Response::Refused(RequestError::NotFound { message })) if message.contains("no shard=9")),
-        "response={response:?}"
-    );
-    client.run_until_idle();
-    assert_eq!(client.traffic.frame_count, 0);
 }
