@@ -78,6 +78,7 @@ open bugs.
 - [The load generator](design/load-generator.md)
 - [Refusing the excess](design/load-shedding.md)
 - [Local clusters and process fault tests](design/local-clusters.md)
+- [A lifecycle run of 3.4 million trades](design/long-lifecycle-run.md)
 - [Replacing a lost shard](design/lost-shards.md)
 - [A shard keeps the modules of its latest exits](design/module-retention.md)
 - [Only marked entry points suspend](design/must-complete.md)
