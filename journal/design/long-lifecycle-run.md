@@ -5,7 +5,7 @@
 Latency, CPU time, memory, disk use and the time of `list` and `rollout` must stay within 1.2 times a new cluster's after 20 million exits. No run of
 [`bench lifecycle`](lifecycle-workload.md) had exceeded a minute, and the median had risen within a short one.
 
-**After 3.4 million trades, all of them were within that bound. 20 million were not run.** No code was changed.
+**None of them trended upward over 3.4 million trades, except CPU time by about 8%. 20 million were not run,** and the machine was too noisy to check the bound for tail latency. No code was changed.
 
 ## Method
 
