@@ -36,6 +36,7 @@ Three nodes on 12 cores, `bench call --scale 0.1 --concurrency 3072`, alternatin
 Compilers were using the same disk, which is why equal rates of syncs came with different interrupts. So pacing removes the stall only as far as the node's own syncs cause it.
 These builds also had [a needless sleep](event-loop-sharing.md#a-mistake) in each turn of a busy worker. Without it, two runs at 7,200 and 7,400 interrupts/s had 295 and 3,600 ms.
 **A worst p99 below 250 ms was reached in one of four runs**, and no run had the disk to itself.
+Three later runs on an idle machine had 200, 3,558 and 1,564 ms. So pacing is no cure, and `stress/log_syncs_slow_busy_worker` is an expected failure.
 
 ## Workers' lost time
 
