@@ -19,17 +19,37 @@ use crate::{
 /// The owner of a reference table, relative to its shard: a component or a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HolderId {
-    pub is_session: bool,
+    pub kind: HolderKind,
     pub epoch: u64,
     pub counter: u64,
 }
 
+/// The first two variants are encoded as the `bool` of format version 3.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum HolderKind {
+    /// A component that was spawned in this shard.
+    Component,
+    Session,
+    /// A component that was spawned in another shard, its *home*, to which `epoch` and `counter` belong.
+    Foreign(ShardId),
+}
+
+const _: () = assert!(size_of::<HolderId>() == 24);
+
 impl HolderId {
     /// The pseudo-component that keeps the dead letters that belong to no component.
-    pub const KERNEL: Self = Self { is_session: false, epoch: 0, counter: 0 };
+    pub const KERNEL: Self = Self { kind: HolderKind::Component, epoch: 0, counter: 0 };
+    /// The pseudo-session of the kernel's own messages and alarms.
+    pub const KERNEL_SESSION: Self = Self { kind: HolderKind::Session, ..Self::KERNEL };
+
+    pub fn is_session(self) -> bool {
+        matches!(self.kind, HolderKind::Session)
+    }
 }
 
 /// A component or session of any shard. Messages are ordered per sender.
+///
+/// It is an identity, which a move does not change: `shard` is a component's home, and `holder` is never foreign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Sender {
     pub shard: ShardId,
@@ -38,7 +58,7 @@ pub struct Sender {
 
 impl fmt::Display for Sender {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.holder.is_session {
+        match self.holder.is_session() {
             true if let Some(client) = self.holder.as_client() => {
                 write!(formatter, "client {client}")
             }
@@ -206,12 +226,12 @@ impl Resolver {
     }
 
     pub fn get_creator(self) -> Sender {
-        Sender { shard: self.promise.shard, holder: self.creator }
+        Sender::new(self.promise.shard, self.creator)
     }
 
     /// False only for a session's promise without a name, which nobody else can hold.
     pub fn may_have_followers(self) -> bool {
-        !self.creator.is_session || self.wait_count > 0
+        !self.creator.is_session() || self.wait_count > 0
     }
 
     pub fn is_explicit(self) -> bool {
@@ -284,7 +304,7 @@ const _: () = assert!(size_of::<Identity>() == 64);
 
 impl Identity {
     pub fn from_root(owner: ComponentId) -> Self {
-        Self::Object(ObjectId { owner, name: get_root_name(HolderId::from_hosted(owner)) })
+        Self::Object(ObjectId { owner, name: get_root_name(HolderId::from_home(owner)) })
     }
 
     pub fn get_name_kind(&self) -> NameKind {
@@ -434,7 +454,7 @@ impl Message {
     /// Returns a copy for the dead letters of `shard` that holds no count and counts toward no quota.
     /// Arguments whose body is not inlined become null.
     pub fn remove_references(self, shard: ShardId) -> Box<Self> {
-        let sender = Sender { shard, holder: HolderId { is_session: true, ..HolderId::KERNEL } };
+        let sender = Sender { shard, holder: HolderId::KERNEL_SESSION };
         let target = Identity::from_root(HolderId::KERNEL.to_component(shard));
         let arguments = match find_body(&self.arguments) {
             Some(_) => Value::null(),

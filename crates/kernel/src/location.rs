@@ -8,7 +8,7 @@ use vatwork_types::{ComponentId, Epoch, SessionId, ShardId};
 
 use crate::{
     Kernel,
-    identity::{HolderId, Sender},
+    identity::{HolderId, HolderKind, Sender},
 };
 
 /// The host of `component`.
@@ -18,23 +18,33 @@ pub fn get_location(component: ComponentId) -> ShardId {
 
 /// The key of the rows of `component`, if `shard` is its host. The component need not exist.
 pub fn find_holder(shard: ShardId, component: ComponentId) -> Option<HolderId> {
-    (get_location(component) == shard).then(|| HolderId::from_hosted(component))
+    (get_location(component) == shard).then(|| HolderId::from_component(shard, component))
 }
 
 impl HolderId {
-    /// The key of the rows of `component` in its host. In another shard, the same key can belong to
-    /// another component: use [`find_holder`] unless the host is known.
-    pub fn from_hosted(component: ComponentId) -> Self {
-        Self { is_session: false, epoch: component.epoch.0, counter: component.counter }
+    /// The key that `component` has in `shard`, whether or not its rows are there.
+    pub fn from_component(shard: ShardId, component: ComponentId) -> Self {
+        let kind = match component.shard == shard {
+            true => HolderKind::Component,
+            false => HolderKind::Foreign(component.shard),
+        };
+        Self { kind, epoch: component.epoch.0, counter: component.counter }
+    }
+
+    /// The key that `component` has in its home. In another shard, it can belong to another component.
+    pub fn from_home(component: ComponentId) -> Self {
+        Self::from_component(component.shard, component)
     }
 
     /// The key of the rows of `session` in `session.shard`.
     pub fn from_session(session: SessionId) -> Self {
-        Self { is_session: true, epoch: session.epoch.0, counter: session.counter }
+        Self { kind: HolderKind::Session, epoch: session.epoch.0, counter: session.counter }
     }
 
-    pub fn to_component(self, host: ShardId) -> ComponentId {
-        ComponentId { shard: host, epoch: Epoch(self.epoch), counter: self.counter }
+    /// The component that has this key in `shard`.
+    pub fn to_component(self, shard: ShardId) -> ComponentId {
+        let home = if let HolderKind::Foreign(home) = self.kind { home } else { shard };
+        ComponentId { shard: home, epoch: Epoch(self.epoch), counter: self.counter }
     }
 
     pub fn to_session(self, shard: ShardId) -> SessionId {
@@ -43,8 +53,24 @@ impl HolderId {
 }
 
 impl Sender {
+    /// The component or session that has the key `holder` in `shard`.
+    pub fn new(shard: ShardId, holder: HolderId) -> Self {
+        match holder.kind {
+            HolderKind::Foreign(_) => Self::from_component(holder.to_component(shard)),
+            HolderKind::Component | HolderKind::Session => Self { shard, holder },
+        }
+    }
+
     pub fn from_component(component: ComponentId) -> Self {
-        Self { shard: get_location(component), holder: HolderId::from_hosted(component) }
+        Self { shard: component.shard, holder: HolderId::from_home(component) }
+    }
+
+    /// The inverse of [`Self::new`]. A session has a key only in its own shard.
+    pub fn to_holder(self, shard: ShardId) -> HolderId {
+        match self.holder.is_session() {
+            true => self.holder,
+            false => HolderId::from_component(shard, self.to_component()),
+        }
     }
 
     pub fn to_component(self) -> ComponentId {
@@ -65,12 +91,20 @@ impl Kernel {
 
     /// The key of the rows of `sender`, if it is a component or session of this shard.
     pub(crate) fn find_local_sender(&self, sender: Sender) -> Option<HolderId> {
-        (sender.shard == self.shard).then_some(sender.holder)
+        match sender.holder.is_session() {
+            true => (sender.shard == self.shard).then_some(sender.holder),
+            false => self.find_local_holder(sender.to_component()),
+        }
     }
 
     /// The key of the rows of `sender`, if it is a component of this shard.
     pub(crate) fn find_local_component(&self, sender: Sender) -> Option<HolderId> {
-        self.find_local_sender(sender).filter(|holder| !holder.is_session)
+        self.find_local_sender(sender).filter(|holder| !holder.is_session())
+    }
+
+    /// The key that `component` has in this shard, whether or not its rows are here.
+    pub(crate) fn get_holder_id(&self, component: ComponentId) -> HolderId {
+        HolderId::from_component(self.shard, component)
     }
 
     /// The identity of the component whose rows in this shard have the key `holder`.
@@ -80,6 +114,6 @@ impl Kernel {
 
     /// How other shards refer to the component or session `holder` of this shard.
     pub(crate) fn get_sender(&self, holder: HolderId) -> Sender {
-        Sender { shard: self.shard, holder }
+        Sender::new(self.shard, holder)
     }
 }

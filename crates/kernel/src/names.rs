@@ -16,7 +16,7 @@ use vatwork_abi::{Incarnation, LocalName, NameKind};
 use vatwork_types::ShardId;
 
 use crate::{
-    identity::{HolderId, Identity, PromiseId},
+    identity::{HolderId, HolderKind, Identity, PromiseId},
     session::sequences::compute_order_group,
     storage::encode,
 };
@@ -102,9 +102,9 @@ impl NameAllocator {
         self.needs_new_epoch
     }
 
-    pub fn allocate_holder(&mut self, is_session: bool) -> HolderId {
+    pub fn allocate_holder(&mut self, kind: HolderKind) -> HolderId {
         self.holder_counter += 1;
-        HolderId { is_session, epoch: self.epoch, counter: self.holder_counter }
+        HolderId { kind, epoch: self.epoch, counter: self.holder_counter }
     }
 
     pub fn allocate_promise(&mut self, shard: ShardId) -> PromiseId {
@@ -151,7 +151,8 @@ mod tests {
     #[test]
     fn serial_table_is_bounded_and_evicted_holders_never_repeat_a_name() {
         let mut allocator = NameAllocator::new(1);
-        let holders = (0..3 * MAX_TRACKED_HOLDER_COUNT).map(|_| allocator.allocate_holder(false));
+        let holders = (0..3 * MAX_TRACKED_HOLDER_COUNT)
+            .map(|_| allocator.allocate_holder(HolderKind::Component));
         let mut last_names: Vec<_> =
             holders.map(|holder| (holder, get_root_name(holder))).collect();
         for round in 0..3 {
@@ -173,7 +174,7 @@ mod tests {
     #[test]
     fn new_epoch_is_requested_long_before_serials_run_out() {
         let mut allocator = NameAllocator::new(1);
-        let holder = allocator.allocate_holder(false);
+        let holder = allocator.allocate_holder(HolderKind::Component);
         allocator.serials.insert(holder, RENEWAL_SERIAL - 2);
         allocator.allocate_name(holder, NameKind::Object, MAX_INCARNATION);
         assert!(!allocator.needs_new_epoch());

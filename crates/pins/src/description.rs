@@ -75,6 +75,7 @@ impl Description {
                     (None, None) if old_word == new_word => {}
                     // Both are varints, with the same bytes for every `u64`.
                     (None, None) if words == ("u64", "u128") => {}
+                    (None, Some(new_type)) if old_word == "bool" && new_type.can_read_bool() => {}
                     (Some(_), Some(_)) if !compared_types.insert(words) => {}
                     (Some(old_type), Some(new_type)) if old_type.is_enum == new_type.is_enum => {
                         new_type.check_members(old_type).map_err(|e| format!("{old_word} {e}"))?;
@@ -97,6 +98,12 @@ impl Definition {
         let [first, second] =
             [0, 1].map(|index| self.members.get(&index).map(|(_, layout)| &**layout));
         second.filter(|_| self.is_enum && first == Some("unit"))
+    }
+
+    /// An enum whose first two variants are empty reads `false` and `true` as those.
+    fn can_read_bool(&self) -> bool {
+        let is_empty = |index| self.members.get(&index).is_some_and(|(_, layout)| layout == "unit");
+        self.is_enum && is_empty(0) && is_empty(1)
     }
 
     /// An enum can gain variants at its end. A member can get a name that no other member had.

@@ -157,6 +157,13 @@ mod tests {
         Nested(Box<Event>, bool),
     }
 
+    #[derive(Deserialize)]
+    enum Flag {
+        No,
+        Yes,
+        Other(u32),
+    }
+
     fn trace_row<T: Deserialize<'static>>() -> Pins {
         let mut pins = Pins::default();
         pins.add_stored::<Row<T>>("table 1 row");
@@ -195,6 +202,30 @@ mod tests {
             trace_variants!(Stop, Send { sequence: u64, count: u128 }, Nested(Box<Changed>, bool));
         assert_eq!(list_problems(&pins, false), [""; 0]);
         assert_eq!(list_problems(&pins, true).len(), 1);
+    }
+
+    #[test]
+    fn enum_reads_a_bool_only_if_its_first_two_variants_are_empty() {
+        for (pins, problem_count) in [
+            (
+                trace_variants!(
+                    Stop,
+                    Send { sequence: u64, count: u64 },
+                    Nested(Box<Changed>, Flag)
+                ),
+                0,
+            ),
+            (
+                trace_variants!(
+                    Stop,
+                    Send { sequence: u64, count: u64 },
+                    Nested(Box<Changed>, Event)
+                ),
+                1,
+            ),
+        ] {
+            assert_eq!(list_problems(&pins, false).len(), problem_count);
+        }
     }
 
     #[test]

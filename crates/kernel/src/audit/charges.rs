@@ -61,7 +61,7 @@ fn compare_charges(shard: ShardId, reader: &dyn StateReader) -> Differences {
         item.get_message().map(get_message_charge).into_iter().for_each(&mut subtract_charge);
     });
     visit_rows(reader, |DeadLetterKey(holder, _), letter| {
-        subtract_charge(get_dead_letter_charge(Sender { shard, holder }, &letter));
+        subtract_charge(get_dead_letter_charge(Sender::new(shard, holder), &letter));
     });
     visit_rows(reader, |_: SegmentKey, segment| {
         segment.summary.charges.into_iter().for_each(&mut subtract_charge);
@@ -83,7 +83,7 @@ fn compare_charges(shard: ShardId, reader: &dyn StateReader) -> Differences {
         }
     });
     // Format version 1 did not charge for a session's rows, so only an excess is a mismatch.
-    differences.retain(|sender, bytes| !sender.holder.is_session || *bytes > 0);
+    differences.retain(|sender, bytes| !sender.holder.is_session() || *bytes > 0);
     differences
 }
 
@@ -97,7 +97,7 @@ fn compare_session_sums(shard: ShardId, reader: &dyn StateReader) -> Vec<String>
         let is_open = reader.get(&SessionKey(holder).to_bytes()).is_some();
         // Only a session of format version 1 has an `indexed_token`, and uncharged results.
         if is_open && details.indexed_token.is_none() {
-            differences.insert(Sender { shard, holder }, details.result_bytes as i64);
+            differences.insert(Sender::new(shard, holder), details.result_bytes as i64);
         }
     });
     visit_rows(reader, |ResultKey(holder, id), result| {
@@ -140,7 +140,7 @@ fn compare_queued_bytes(readers: &Readers) -> Differences {
             add_bytes(sender, -get_reported_bytes(sender.holder, bytes))
         });
         visit_rows(reader, |UsageKey(holder), usage| {
-            add_bytes(Sender { shard, holder }, usage.queued_bytes as i64);
+            add_bytes(Sender::new(shard, holder), usage.queued_bytes as i64);
         });
         visit_rows(reader, |SegmentKey(peer, sequence), segment| {
             let row =
@@ -151,9 +151,9 @@ fn compare_queued_bytes(readers: &Readers) -> Differences {
             for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
                 match item {
                     Item::Charge(holder, delta_bytes) => {
-                        add_bytes(Sender { shard: peer, holder }, delta_bytes)
+                        add_bytes(Sender::new(peer, holder), delta_bytes)
                     }
-                    Item::ChargeFence(holder) => add_bytes(Sender { shard, holder }, -1),
+                    Item::ChargeFence(holder) => add_bytes(Sender::new(shard, holder), -1),
                     _ => {}
                 }
             }

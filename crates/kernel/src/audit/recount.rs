@@ -66,7 +66,7 @@ impl<'a> ShardAuditor<'a> {
             }
         });
         self.visit_table(|auditor, SessionKey(holder), _| {
-            auditor.graph.live_incarnations.insert(Sender { shard: auditor.shard, holder }, 1);
+            auditor.graph.live_incarnations.insert(Sender::new(auditor.shard, holder), 1);
         });
     }
 
@@ -101,7 +101,7 @@ impl<'a> ShardAuditor<'a> {
     }
 
     fn get_sender(&self, holder: HolderId) -> Sender {
-        Sender { shard: self.shard, holder }
+        Sender::new(self.shard, holder)
     }
 
     fn get_live_incarnation(&self, holder: HolderId) -> Option<Incarnation> {
@@ -202,7 +202,7 @@ impl<'a> ShardAuditor<'a> {
             Referent::Import(identity) => {
                 self.graph.add_identity_edge(Some(node), self.shard, identity);
                 self.live_counts.entry(holder).or_default().imports += 1;
-                if holder.is_session
+                if holder.is_session()
                     && entry.reference_count
                         > self.read_row(self.shard, KeyedUseKey(holder, name)).unwrap_or(0)
                 {
@@ -279,7 +279,7 @@ impl<'a> ShardAuditor<'a> {
         if let Referent::Import(identity) = entry.referent
             && self.get_live_incarnation(holder).is_some()
             && self.read_row(self.shard, ImportNameKey(identity, holder)) != Some(name)
-            && !(holder.is_session && name != derive_session_name(self.shard, holder, identity))
+            && !(holder.is_session() && name != derive_session_name(self.shard, holder, identity))
         {
             let node = Node::Entry(self.get_sender(holder), name);
             self.mismatches.push(format!("{node} has no reverse entry"));

@@ -16,7 +16,8 @@ use crate::{
 };
 
 const SHARD: ShardId = ShardId(1);
-const HOLDER: HolderId = HolderId { is_session: false, epoch: 1, counter: 1 };
+const HOLDER: HolderId =
+    HolderId { kind: crate::identity::HolderKind::Component, epoch: 1, counter: 1 };
 
 /// The rows of a shard with one component, whose root object has serial 0.
 struct Rows(BTreeMap<Vec<u8>, Vec<u8>>);

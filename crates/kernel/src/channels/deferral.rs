@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use vatwork_abi::{Reason, Rejection};
-use vatwork_types::ShardId;
+use vatwork_types::{ComponentId, ShardId};
 
 use crate::{
     Kernel,
@@ -38,7 +38,7 @@ pub struct DeferredSegments {
     /// element, which stays if the segment is applied early.
     turns: FxHashMap<HolderId, VecDeque<ShardId>>,
     /// By target. No count is 0.
-    message_counts: FxHashMap<HolderId, u64>,
+    message_counts: FxHashMap<ComponentId, u64>,
     item_count: u64,
     arrival_count: u64,
 }
@@ -48,7 +48,7 @@ impl DeferredSegments {
         self.segments.get(&peer).map_or(0, |segments| segments.len() as u64)
     }
 
-    pub fn count_messages(&self, component: HolderId) -> u64 {
+    pub fn count_messages(&self, component: ComponentId) -> u64 {
         self.message_counts.get(&component).copied().unwrap_or(0)
     }
 
@@ -58,7 +58,7 @@ impl DeferredSegments {
     }
 
     /// Finds a peer that has a message for `component` in a segment before `arrival_end`.
-    pub fn find_sending_peer(&self, component: HolderId, arrival_end: u64) -> Option<ShardId> {
+    pub fn find_sending_peer(&self, component: ComponentId, arrival_end: u64) -> Option<ShardId> {
         self.message_counts.get(&component)?;
         let arrivals = self.segments.iter().filter_map(|(peer, segments)| {
             let mut segments =
@@ -110,8 +110,8 @@ fn pop_element<K: Eq + std::hash::Hash, T>(
     element
 }
 
-fn find_target(item: &Item) -> Option<HolderId> {
-    item.get_message()?.target.get_component().map(HolderId::from_hosted)
+fn find_target(item: &Item) -> Option<ComponentId> {
+    item.get_message()?.target.get_component()
 }
 
 /// Whether `item` is a termination's rejection, or an upgrade's that is passed on.
@@ -148,7 +148,8 @@ impl Kernel {
             && items.iter().all(can_wait)
             && (items.iter().any(is_deferrable) || self.deferred.get_segment_count(peer) > 0)
         {
-            let owner = items.iter().find_map(find_target).unwrap_or(HolderId::KERNEL);
+            let owner = items.iter().find_map(find_target);
+            let owner = owner.map_or(HolderId::KERNEL, |target| self.get_holder_id(target));
             self.deferred.push_segment(peer, owner, items);
             return self.wake_task(Task::new(TaskKind::DeferredSegments, owner, WorkClass::Retry));
         }

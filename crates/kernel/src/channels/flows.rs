@@ -59,13 +59,13 @@ pub enum Destination {
 }
 
 impl Flow {
-    /// The flow of a `message` that is routed to `peer`.
-    pub fn from_message(peer: ShardId, message: &Message) -> Self {
+    /// The flow of a `message` that `shard` routes to `peer`.
+    pub fn from_message(shard: ShardId, peer: ShardId, message: &Message) -> Self {
         let target = message.target.get_component();
         let destination = target.map_or(Destination::Spawner, |target| {
-            Destination::Component(HolderId::from_hosted(target))
+            Destination::Component(HolderId::from_component(peer, target))
         });
-        Self { sender: message.sender.holder, peer, destination }
+        Self { sender: message.sender.to_holder(shard), peer, destination }
     }
 
     /// The flow in which `sender` settles the promise of `resolver`.
@@ -142,7 +142,7 @@ impl Kernel {
         let sender = self.channels.producer;
         let flow = match &item {
             Item::Message(message) | Item::KeyedMessage(message, _) | Item::Spawn(message, _) => {
-                Flow::from_message(peer, message)
+                Flow::from_message(self.shard, peer, message)
             }
             Item::Settle(..) => Flow {
                 sender: self.get_local_decider(),
@@ -204,7 +204,7 @@ impl Kernel {
         if window.is_uncongested(capacity_bytes, byte_count) {
             return Some(None);
         }
-        let sender = Sender { shard: self.shard, holder: flow.sender };
+        let sender = Sender::new(self.shard, flow.sender);
         let root = self
             .store
             .get_owners(flow.sender)

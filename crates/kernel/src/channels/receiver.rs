@@ -42,7 +42,7 @@ impl Kernel {
             self.receive_queue_size(component, sink, size);
         }
         for ((holder, sink), message_bytes) in frame.signals.size_queries {
-            self.answer_size_query(Sender { shard: peer, holder }, sink, message_bytes);
+            self.answer_size_query(Sender::new(peer, holder), sink, message_bytes);
         }
         for (component, quota_bytes) in frame.signals.exceeded_quotas {
             self.receive_remote_quota(peer, component, quota_bytes);
@@ -51,7 +51,7 @@ impl Kernel {
             self.receive_tree_signal(peer, signal);
         }
         for holder in frame.signals.quota_queries {
-            self.send_remote_quota(Sender { shard: peer, holder });
+            self.send_remote_quota(Sender::new(peer, holder));
         }
         for (sequence, payload) in (frame.first_sequence..u64::MAX).zip(frame.segments) {
             self.receive_segment(peer, frame.sender_epoch, sequence, payload);
@@ -156,7 +156,7 @@ impl Kernel {
             // It has taken effect on arrival.
             Item::RejectionReceipt(..) => {}
             Item::Settle(promise, outcome) => {
-                let decider = Sender { shard: peer, holder: *decider };
+                let decider = Sender::new(peer, *decider);
                 self.run_for_decider(decider, |kernel| kernel.settle_promise(promise, outcome));
             }
             Item::Origin(promise, origin) => self.set_origin(promise, origin),

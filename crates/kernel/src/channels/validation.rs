@@ -93,7 +93,7 @@ impl Kernel {
             }
             Item::Charge(component, delta_bytes) => self.validate_charge(*component, *delta_bytes),
             Item::ChargeFence(holder) => {
-                require_condition(holder.is_session, || format!("{holder:?} is not a session"))
+                require_condition(holder.is_session(), || format!("{holder:?} is not a session"))
             }
             Item::Tree(component, change) => self.validate_tree_change(peer, *component, *change),
             Item::SenderQuery(component, _) => {
@@ -132,7 +132,7 @@ impl Kernel {
     }
 
     fn validate_component(&mut self, component: ComponentId) -> Result<(), String> {
-        let has_row = self.store.find_component(HolderId::from_hosted(component)).is_some();
+        let has_row = self.store.find_component(self.get_holder_id(component)).is_some();
         require_condition(has_row || self.is_lost_component(component), || {
             format!("component={component} does not exist")
         })
@@ -162,7 +162,7 @@ impl Kernel {
     fn validate_object(&mut self, ObjectId { owner, name }: ObjectId) -> Result<(), String> {
         check_name_kind(name, &[NameKind::Object])?;
         let exists = if is_root(name) {
-            name == get_root_name(HolderId::from_hosted(owner))
+            name == get_root_name(HolderId::from_home(owner))
         } else if let Some(holder) = self.find_local_holder(owner) {
             let Some(incarnation) = self.store.get_live_incarnation(holder) else {
                 return self.validate_component(owner);
@@ -198,7 +198,7 @@ impl Kernel {
     /// Other shards cannot withdraw what this shard has charged.
     fn validate_charge(&mut self, holder: HolderId, delta_bytes: i64) -> Result<(), String> {
         let sender = self.get_sender(holder);
-        if !holder.is_session {
+        if !holder.is_session() {
             self.validate_component(self.get_component_id(holder))?;
         }
         let own_bytes = self.store.get(ChargeKey(sender)).copied().unwrap_or(0);

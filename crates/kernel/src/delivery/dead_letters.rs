@@ -131,7 +131,7 @@ impl Kernel {
                 Event::Message(message) => {
                     let Message { target, sender, .. } = **message;
                     let is_spawn = message.method == SPAWN
-                        && !sender.holder.is_session
+                        && !sender.holder.is_session()
                         && self.may_be_spawner(target);
                     (
                         matches!(target, Identity::Object(object) if object.owner == own_id),

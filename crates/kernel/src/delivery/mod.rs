@@ -159,7 +159,13 @@ impl Kernel {
         version: Version,
     ) -> Transaction {
         let changes = self.executions.spare_changes.take().unwrap_or_default();
-        Transaction::new(self.get_component_id(component), version, self.now.unix_us, changes)
+        Transaction::new(
+            self.get_component_id(component),
+            self.shard,
+            version,
+            self.now.unix_us,
+            changes,
+        )
     }
 
     pub(crate) fn open_scope<'a>(&'a mut self, transaction: &'a mut Transaction) -> Scope<'a> {

@@ -54,12 +54,12 @@ impl Kernel {
                 return self.answer_spawn_cancellation(message);
             }
             Identity::Spawner => {
-                if message.sender.holder.is_session {
+                if message.sender.holder.is_session() {
                     self.queue_spawn_record(&message);
                 }
                 self.place_component(&message)
             }
-            Identity::Admin(component) if message.sender.holder.is_session => {
+            Identity::Admin(component) if message.sender.holder.is_session() => {
                 self.queue_admin_record(component, &message);
                 Ok(self.get_location(component))
             }
@@ -100,7 +100,7 @@ impl Kernel {
             let ancestry = self.derive_ancestry(message.sender);
             return self.begin_spawn(message, ancestry);
         };
-        if self.store.find_component(HolderId::from_hosted(component)).is_none() {
+        if self.store.find_component(self.get_holder_id(component)).is_none() {
             let rejection = self.reject_absent_component(component);
             return self.return_to_sender(message, rejection);
         }
@@ -108,14 +108,14 @@ impl Kernel {
         if !proofs.is_empty() {
             let is_selective = matches!(message.target, Identity::Admin(_));
             let successor = Successor::Proof { proofs: &proofs, is_selective };
-            self.release_delayed_results(HolderId::from_hosted(component), successor);
+            self.release_delayed_results(self.get_holder_id(component), successor);
         }
         let lane = match message.target {
             Identity::Admin(_) => Lane::Admin,
-            _ => self.select_message_lane(HolderId::from_hosted(component), &message),
+            _ => self.select_message_lane(self.get_holder_id(component), &message),
         };
         self.end_transit(&mut message);
-        self.push_event(HolderId::from_hosted(component), lane, Event::Message(message));
+        self.push_event(self.get_holder_id(component), lane, Event::Message(message));
     }
 
     /// Like [`Self::reject_message`], for a message that reached no component.

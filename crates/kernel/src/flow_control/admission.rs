@@ -192,7 +192,7 @@ impl Admission {
 
     /// It has left the ingress. A component's messages depart only when they leave its inbox.
     pub fn remove_request(&mut self, owner: HolderId, now: MonotonicTime) {
-        self.reduce_load(owner, now, owner.is_session, |load| load.request_count -= 1);
+        self.reduce_load(owner, now, owner.is_session(), |load| load.request_count -= 1);
     }
 
     /// The number of foreground messages in one lane of `component` has changed.

@@ -32,7 +32,7 @@ impl Kernel {
         message: &Message,
     ) {
         // Admission has just seen the queues of a local session's message.
-        if self.find_local_sender(message.sender).is_some_and(|holder| holder.is_session) {
+        if self.find_local_sender(message.sender).is_some_and(|holder| holder.is_session()) {
             return;
         }
         let (target, now) = (Some(self.get_component_id(component)), self.now.monotonic);
@@ -52,7 +52,7 @@ impl Kernel {
     pub(crate) fn record_queued_spawn(&mut self, request: &Message) {
         let now = self.now.monotonic;
         let lane_length = self.admission.spawns.add_entries(request.sender, 1, now);
-        let parent = (!request.sender.holder.is_session).then(|| request.sender.to_component());
+        let parent = (!request.sender.holder.is_session()).then(|| request.sender.to_component());
         self.report_lanes(request, (Queue::Spawns, lane_length), |admission, length| {
             QueueState::from_delay(parent, admission.spawns.predict_delay(length, now))
         });
@@ -119,7 +119,7 @@ impl Kernel {
         else {
             return true;
         };
-        if !message.sender.holder.is_session {
+        if !message.sender.holder.is_session() {
             overload.cause = Cause::DownstreamQueue;
         }
         let key = (entry_point, QueueId::new(self.shard, (lane, overload.cause)));

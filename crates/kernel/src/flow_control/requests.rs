@@ -175,7 +175,11 @@ impl Kernel {
         } else {
             state = self.admission.describe_queue(session, 0, now);
             state.byte_count += self
-                .get_flow_backlog(Flow::from_message(self.get_location(target), message))
+                .get_flow_backlog(Flow::from_message(
+                    self.shard,
+                    self.get_location(target),
+                    message,
+                ))
                 .map_or(0, |(byte_count, _)| byte_count);
         }
         let downstream = (self.downstream.iter_refusals(message.trace.entry_point, now))

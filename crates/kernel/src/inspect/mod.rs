@@ -86,7 +86,7 @@ impl Kernel {
                 Report::Logs(page.into_iter().map(|(_, record)| record).collect())
             }
             Query::DeadLetters { component, after, limit } => {
-                let holder = match HolderId::from_hosted(component) {
+                let holder = match self.get_holder_id(component) {
                     // This holder has no row until its first dead letter.
                     HolderId::KERNEL => HolderId::KERNEL,
                     _ => self.require_component(component)?,

@@ -33,7 +33,7 @@ fn matches_summary(filter: &ComponentFilter, summary: &ComponentSummary) -> bool
     let is_listed = match (&summary.status, filter.exits) {
         (ComponentStatus::Terminated { .. }, ExitFilter::None) => false,
         (ComponentStatus::Terminated { .. }, ExitFilter::WithDeadLetters) => has_letters,
-        _ => has_letters || HolderId::from_hosted(summary.component) != HolderId::KERNEL,
+        _ => has_letters || HolderId::from_home(summary.component) != HolderId::KERNEL,
     };
     let has_problem = has_letters
         || summary.queued_event_count + summary.incarnation_trap_count > 0
@@ -60,7 +60,7 @@ impl Kernel {
         let filter = ComponentFilter { exits: ExitFilter::All, ..ComponentFilter::default() };
         let mut range = KeyRange::from_prefix::<ComponentKey>(());
         if let Some(after) = after {
-            range.skip_through(&ComponentKey(HolderId::from_hosted(after)).to_bytes());
+            range.skip_through(&ComponentKey(self.get_holder_id(after)).to_bytes());
         }
         let mut page = ComponentPage { components: Vec::new(), cursor: Some(range.start) };
         while let Some(cursor) = page.cursor.take().filter(|_| page.components.is_empty()) {

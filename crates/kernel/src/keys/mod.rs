@@ -43,7 +43,7 @@ const MAX_TRANSIT_TIME: Duration = Duration::from_secs(3600);
 /// What a key's row and its alarm count toward the client's quota in the target's shard.
 const KEY_BYTES: u64 = 128;
 /// Owns the alarms that remove the rows.
-pub const ALARM_HOLDER: HolderId = HolderId { is_session: true, ..HolderId::KERNEL };
+pub const ALARM_HOLDER: HolderId = HolderId::KERNEL_SESSION;
 
 /// What a keyed message carries to its target's shard.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -111,7 +111,7 @@ impl Kernel {
             _ => {}
         }
         // The keys of a terminated component no longer change, so its successor can copy them.
-        if self.store.get_live_incarnation(HolderId::from_hosted(component)).is_some() {
+        if self.store.get_live_incarnation(self.get_holder_id(component)).is_some() {
             let key_count = self.store.get(KeyCountKey(key.client)).copied().unwrap_or(0);
             if let Some(quota_bytes) =
                 self.find_exceeded_client_quota(key.client, KEY_BYTES * key_count)
@@ -125,7 +125,7 @@ impl Kernel {
     }
 
     fn get_key_scope(&mut self, component: ComponentId) -> ComponentId {
-        self.store.get(KeyScopeKey(HolderId::from_hosted(component))).copied().unwrap_or(component)
+        self.store.get(KeyScopeKey(self.get_holder_id(component))).copied().unwrap_or(component)
     }
 
     /// The bound limits the effect of a leader whose clock was ahead.
@@ -169,7 +169,7 @@ impl Kernel {
     }
 
     pub(crate) fn take_claim(&mut self, message: &Message) -> Option<KeyClaim> {
-        let reply = message.reply.filter(|_| message.sender.holder.is_session)?;
+        let reply = message.reply.filter(|_| message.sender.holder.is_session())?;
         self.store.remove(UnsentClaimKey(reply.promise))
     }
 

@@ -14,7 +14,7 @@ use serde_bytes::ByteBuf;
 
 use crate::{
     Kernel,
-    identity::{HolderId, Identity},
+    identity::{HolderId, HolderKind, Identity},
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         KeyRange, Store,
@@ -57,7 +57,9 @@ pub struct ExitBits(ByteBuf);
 
 impl ExitBits {
     pub fn get_key(component: HolderId) -> ExitBitsKey {
-        ExitBitsKey(component.epoch, component.counter / COUNTERS_PER_ROW)
+        let home = if let HolderKind::Foreign(home) = component.kind { home.0 } else { 0 };
+        let index = u64::from(home) << u32::BITS | (component.counter / COUNTERS_PER_ROW);
+        ExitBitsKey(component.epoch, index)
     }
 
     /// The index of the byte of `component`, and the shift of its bits there.
@@ -69,7 +71,7 @@ impl ExitBits {
     pub fn find_exit(&self, component: HolderId) -> Option<CollectedExit> {
         let (index, shift) = Self::get_position(component);
         let bits = self.0.get(index)? >> shift;
-        (!component.is_session && bits & TERMINATED_BIT != 0)
+        (!component.is_session() && bits & TERMINATED_BIT != 0)
             .then_some(CollectedExit { is_private: bits & PRIVATE_BIT != 0 })
     }
 

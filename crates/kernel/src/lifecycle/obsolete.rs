@@ -159,7 +159,8 @@ mod tests {
 
     #[test]
     fn components_are_scanned_only_for_a_user_of_an_old_module_that_has_no_stamps() {
-        let holder = HolderId { is_session: false, epoch: 1, counter: 1 };
+        let holder =
+            HolderId { kind: crate::identity::HolderKind::Component, epoch: 1, counter: 1 };
         for (module, has_stamps) in [(NEW_MODULE, true), (OLD_MODULE, true), (OLD_MODULE, false)] {
             let mut shard = Shard::default();
             let manifest = create_manifest(&[], &["vatwork.retry_on_upgrade"], 1);

@@ -101,7 +101,8 @@ impl Kernel {
         // A local component's window also paces the fan-outs of these promises.
         let local_holder = self.find_local_holder(component);
         self.channels.set_producer(local_holder.unwrap_or(HolderId::KERNEL));
-        let (holder, count) = (HolderId::from_hosted(component), promises.len() as u64);
+        let (host, count) = (self.get_location(component), promises.len() as u64);
+        let holder = HolderId::from_component(host, component);
         for promise in promises {
             let reason =
                 Reason::Upgraded { component: Identity::Component(component), incarnation };
@@ -111,7 +112,6 @@ impl Kernel {
         if local_holder.is_some() {
             return self.record_receipt(holder, self.shard, count);
         }
-        let host = self.get_location(component);
         self.send_item(host, Item::RejectionReceipt(holder, count));
         self.channels.schedule_urgent_frame(host);
     }

@@ -206,7 +206,7 @@ impl Kernel {
     /// The component of `page` is in this shard.
     pub(crate) fn send_rejections(&mut self, page: RejectionPage) {
         let Some(&PromiseId { shard, .. }) = page.promises.first() else { return };
-        let holder = HolderId::from_hosted(page.component);
+        let holder = self.get_holder_id(page.component);
         self.record_rejections(holder, shard, page.promises.len() as u64);
         match shard == self.shard {
             true => self.queue_rejections(page),

@@ -73,7 +73,7 @@ impl Kernel {
             Ok(arguments) => arguments,
             Err(rejection) => return self.return_to_sender(request, rejection),
         };
-        let component = self.names.allocate_holder(false);
+        let component = self.names.allocate_holder(crate::identity::HolderKind::Component);
         if let Some(key) = arguments.key {
             self.store_spawn_key(component, key);
         }
@@ -149,7 +149,7 @@ impl Kernel {
     fn cancel_spawn(&mut self, request: &Message) -> Result<SpawnStatus, Rejection<Identity>> {
         // It leaves a permanent row. The session's shard has checked the token only if the command
         // named the `Spawner` itself.
-        if !request.sender.holder.is_session || request.forward_count > 0 {
+        if !request.sender.holder.is_session() || request.forward_count > 0 {
             return Err(create_failure(
                 "only an operator can call cancel_spawn, and not through a promise or a redelivery",
             ));

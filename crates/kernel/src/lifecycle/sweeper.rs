@@ -131,7 +131,7 @@ impl Kernel {
         self.sweeper.unregister_job(key);
         // A terminated component's last job.
         if incarnation == WHOLE_HOLDER
-            && !holder.is_session
+            && !holder.is_session()
             && !self.sweeper.jobs.contains_key(&holder)
         {
             self.retire_tree_member(holder);
@@ -193,7 +193,7 @@ impl Kernel {
             KeyRange::from_prefix::<EntryKey>(holder),
             count,
         );
-        if holder.is_session {
+        if holder.is_session() {
             self.store.delete(UsageKey(holder));
             let range = KeyRange::from_prefix::<ResultKey>(holder);
             return self.add_range_job(get_key(SweepPhase::Results), range, 0);

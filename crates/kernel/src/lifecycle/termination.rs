@@ -91,15 +91,13 @@ impl Kernel {
         &mut self,
         sender: Sender,
     ) -> Result<(), Rejection<Identity>> {
-        if self.find_local_component(sender).is_none() {
-            return Ok(());
-        }
-        match self.store.get_component(sender.holder).status {
+        let Some(holder) = self.find_local_component(sender) else { return Ok(()) };
+        match self.store.get_component(holder).status {
             Status::Terminated { has_proof: true, .. } => {
                 Err(create_failure("the sender terminated before the target promise was resolved"))
             }
             Status::Terminated { has_proof: false, .. } => {
-                let key = SweepKey(sender.holder, SweepPhase::FinalMessages, WHOLE_HOLDER);
+                let key = SweepKey(holder, SweepPhase::FinalMessages, WHOLE_HOLDER);
                 self.store.get_mut(key).expect("a job issues the proof").unacknowledged.clear();
                 Ok(())
             }

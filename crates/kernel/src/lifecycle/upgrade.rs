@@ -59,7 +59,7 @@ impl Kernel {
         let message = self.store.peek_message(component, Lane::Admin);
         let request = decode_arguments(message).and_then(|request: UpgradeArguments| {
             // Such an upgrade leaves a permanent row, and a rollout takes it for its own.
-            if is_rollout_key(request.key.as_deref()) && !message.sender.holder.is_session {
+            if is_rollout_key(request.key.as_deref()) && !message.sender.holder.is_session() {
                 return Err(create_failure("a component cannot use the key of a rollout"));
             }
             check_request_key(request.key.as_deref()).map(|()| request)

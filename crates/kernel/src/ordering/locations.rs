@@ -125,7 +125,7 @@ impl Kernel {
     fn is_implied_location(&mut self, resolver: Resolver, location: Location) -> bool {
         let promise = resolver.promise;
         promise.shard == self.shard
-            && resolver.wait_count == u32::from(resolver.creator.is_session)
+            && resolver.wait_count == u32::from(resolver.creator.is_session())
             && !self.predates_ordering(promise.epoch)
             && self.store.get(PromiseKey(promise)).is_some_and(|row| {
                 row.get_location_report().is_none() && row.get_implied_location(promise) == location

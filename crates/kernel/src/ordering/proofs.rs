@@ -125,7 +125,7 @@ impl Proofs {
 /// The sender of `lane`, if it can be the decider of a result.
 fn find_sending_component(lane: Lane) -> Option<ComponentId> {
     match lane {
-        Lane::Messages(sender) if !sender.holder.is_session => Some(sender.to_component()),
+        Lane::Messages(sender) if !sender.holder.is_session() => Some(sender.to_component()),
         _ => None,
     }
 }

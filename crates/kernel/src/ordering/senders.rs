@@ -142,8 +142,8 @@ impl Kernel {
         }
         self.ordering.sender_flushes.cascade_ends.remove(&component);
         let id = self.store.remove(SenderQueryKey(component)).expect("query has a row");
-        let (holder, children) =
-            (HolderId::from_hosted(component), self.list_tree_children(component));
+        let holder = HolderId::from_component(self.get_location(component), component);
+        let children = self.list_tree_children(component);
         let answer = Item::SenderAnswer(holder, id, children);
         self.send_behind_flows(
             self.get_location(component),

@@ -37,8 +37,8 @@ impl Kernel {
                 KeyRange::from_prefix::<PromiseKey>(()),
                 KeyRange::from_prefix::<SubscriberKey>(()),
                 KeyRange::from_prefix::<PipelinedKey>(()),
-                // A session holds no resolver.
-                KeyRange::from_prefix::<EntryKey>(false),
+                // A session holds no resolver, and no component arrives before this scan has ended.
+                KeyRange::from_prefix::<EntryKey>(crate::identity::HolderKind::Component),
                 KeyRange::from_prefix::<EventKey>(()),
                 KeyRange::from_prefix::<FlowItemKey>(()),
             ]));

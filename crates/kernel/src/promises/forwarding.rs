@@ -193,7 +193,7 @@ impl Kernel {
             backlog.pop_front();
             if backlog.is_empty() {
                 backlogs.remove(&sender);
-                self.resume_waiting_sweep(sender.holder);
+                self.resume_waiting_sweep(sender.to_holder(self.shard));
             }
         }
         message

@@ -47,7 +47,7 @@ impl Kernel {
         callee: Option<ComponentId>,
         retry: RetryChain,
     ) {
-        let creator = (!creator.is_session).then_some(creator);
+        let creator = (!creator.is_session()).then_some(creator);
         let row = Promise { reference_count: 1, callee, retry, creator, ..Promise::default() };
         self.store.insert(PromiseKey(promise), row);
     }

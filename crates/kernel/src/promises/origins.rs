@@ -56,7 +56,7 @@ impl Origin {
 
     fn from_decider(sender: Sender) -> Self {
         let is_component =
-            !sender.holder.is_session && sender.holder.epoch != HolderId::KERNEL.epoch;
+            !sender.holder.is_session() && sender.holder.epoch != HolderId::KERNEL.epoch;
         Self { decider: is_component.then(|| sender.to_component()), followers: Followers::None }
     }
 

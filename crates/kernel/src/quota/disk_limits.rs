@@ -79,7 +79,7 @@ impl Kernel {
     pub(crate) fn get_start_quota(&mut self, component: HolderId) -> u64 {
         let space = self.disk_limits.get_median_space();
         let is_limited = space.get_free_bytes() < space.get_reserve_bytes() / 4 * 3
-            && !self.store.peek_message(component, Lane::Admin).sender.holder.is_session;
+            && !self.store.peek_message(component, Lane::Admin).sender.holder.is_session();
         if is_limited { self.get_majority_quota() } else { self.config.storage_quota_bytes }
     }
 
@@ -136,7 +136,7 @@ impl Kernel {
         let is_tree_full = self.find_tree_disk_share(component).is_some();
         let id = self.get_component_id(component);
         let (limits, now) = (&mut self.disk_limits, self.now.monotonic);
-        if requester.holder.is_session || (!is_tree_full && limits.admit_spawn(now)) {
+        if requester.holder.is_session() || (!is_tree_full && limits.admit_spawn(now)) {
             return true;
         }
         limits.warn_of_wait(now, id);

@@ -58,7 +58,7 @@ pub fn get_dead_letter_charge(owner: Sender, letter: &StoredDeadLetter) -> Charg
         Event::Message(message) => (message.get_letter_payer(), get_message_charge(message).1),
         _ => (owner, ROW_BYTES),
     };
-    let min_bytes = if sender.holder.is_session { MIN_SESSION_CHARGE_BYTES } else { 0 };
+    let min_bytes = if sender.holder.is_session() { MIN_SESSION_CHARGE_BYTES } else { 0 };
     (sender, (bytes + letter.summary.cause.len() as u64).max(min_bytes))
 }
 
@@ -90,7 +90,7 @@ pub fn get_excess_result_bytes(id: &CommandId, result: &CommandResult) -> u64 {
 
 /// Whether a row that is worth `bytes` counts toward the usage of `holder`.
 pub fn is_charged(holder: HolderId, bytes: u64) -> bool {
-    bytes >= if holder.is_session { MIN_SESSION_CHARGE_BYTES } else { 1 }
+    bytes >= if holder.is_session() { MIN_SESSION_CHARGE_BYTES } else { 1 }
 }
 
 /// A follower has a subscriber row, and keeps the followed promise's row.
@@ -101,7 +101,7 @@ pub fn get_follower_charge(resolver: Resolver) -> Charge {
 /// The part of one shard's `total_bytes` that counts toward the usage of `holder`. A session's is
 /// rounded up, or a client could leave just under one unit behind with each session that it closes.
 pub fn get_reported_bytes(holder: HolderId, total_bytes: u64) -> i64 {
-    match holder.is_session {
+    match holder.is_session() {
         true => total_bytes.next_multiple_of(REPORT_UNIT_BYTES) as i64,
         false => (total_bytes - total_bytes % REPORT_UNIT_BYTES) as i64,
     }
@@ -122,7 +122,7 @@ impl Kernel {
         }
         let total_bytes = self.store.get_slot(ChargeKey(sender)).get_or_insert_default();
         let previous_bytes = get_reported_bytes(sender.holder, *total_bytes);
-        match sender.holder.is_session {
+        match sender.holder.is_session() {
             // Format version 1 did not charge for a session's rows.
             true => *total_bytes = total_bytes.saturating_add_signed(delta_bytes),
             false => adjust_count(total_bytes, delta_bytes),
@@ -147,7 +147,7 @@ impl Kernel {
     /// keeps the session in its client's account until that report has arrived, even if it closes.
     pub(crate) fn await_remote_charge(&mut self, peer: ShardId, message: &Message) {
         if let Some(holder) = self.find_local_sender(message.sender)
-            && holder.is_session
+            && holder.is_session()
             && is_charged(holder, get_message_charge(message).1)
         {
             self.charge_session_messages(holder, 1);
@@ -156,7 +156,7 @@ impl Kernel {
     }
 
     pub(crate) fn adjust_queued_bytes(&mut self, component: HolderId, delta_bytes: i64) {
-        if component.is_session {
+        if component.is_session() {
             return self.charge_session_messages(component, delta_bytes);
         }
         adjust_count(&mut self.store.get_usage_mut(component).queued_bytes, delta_bytes);

@@ -71,13 +71,17 @@ impl Payer {
 impl HolderId {
     /// The closed session that holds the charges of `client` which belong to none of its sessions. No leader has epoch 0.
     pub fn from_client(client: ClientId) -> Self {
-        Self { is_session: true, epoch: 0, counter: client.0.wrapping_add(1) }
+        Self {
+            kind: crate::identity::HolderKind::Session,
+            epoch: 0,
+            counter: client.0.wrapping_add(1),
+        }
     }
 
     /// The inverse of [`Self::from_client`].
     pub fn as_client(self) -> Option<ClientId> {
         let counter = self.counter.checked_sub(1)?;
-        (self.is_session && self.epoch == 0).then_some(ClientId(counter))
+        (self.is_session() && self.epoch == 0).then_some(ClientId(counter))
     }
 }
 

@@ -121,7 +121,7 @@ impl Kernel {
     /// Releases what a removed import entry held.
     pub(crate) fn release_import(&mut self, holder: HolderId, name: LocalName, identity: Identity) {
         let reverse_key = ImportNameKey(identity, holder);
-        if !holder.is_session {
+        if !holder.is_session() {
             self.store.delete(reverse_key);
         } else if self.store.get(reverse_key.clone()) == Some(&name) {
             self.store.delete(reverse_key);

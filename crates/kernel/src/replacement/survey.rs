@@ -154,7 +154,7 @@ impl Survey {
 
     fn read_charges(&mut self, shard: ShardId, reader: &dyn StateReader) {
         visit_rows(reader, |UsageKey(holder), usage| {
-            self.add_charge_balance(Sender { shard, holder }, usage.queued_bytes as i64);
+            self.add_charge_balance(Sender::new(shard, holder), usage.queued_bytes as i64);
         });
         visit_rows(reader, |ChargeKey(sender), bytes| {
             self.add_charge_balance(sender, -get_reported_bytes(sender.holder, bytes))
@@ -190,11 +190,9 @@ impl Survey {
         }
         match *item {
             Item::Decrement(identity) => self.add_balance(identity, destination, -1),
-            Item::ChargeFence(holder) => {
-                self.add_charge_balance(Sender { shard: source, holder }, -1)
-            }
+            Item::ChargeFence(holder) => self.add_charge_balance(Sender::new(source, holder), -1),
             Item::Charge(holder, delta_bytes) => {
-                self.add_charge_balance(Sender { shard: destination, holder }, delta_bytes);
+                self.add_charge_balance(Sender::new(destination, holder), delta_bytes);
             }
             _ => {}
         }

@@ -38,7 +38,7 @@ pub struct WriteWindows {
 }
 
 fn get_root(task: Task, owners: &[ComponentId]) -> Root {
-    owners.first().map_or(task.owner, |root| HolderId::from_hosted(*root))
+    owners.first().map_or(task.owner, |root| HolderId::from_home(*root))
 }
 
 impl WriteWindows {

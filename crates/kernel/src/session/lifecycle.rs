@@ -161,7 +161,7 @@ impl Kernel {
         if !self.is_session_live(session) {
             self.end_session(session);
             self.store.get(SessionKey(session))?;
-            let id = self.names.allocate_holder(true);
+            let id = self.names.allocate_holder(crate::identity::HolderKind::Session);
             self.store.insert(SessionAliasKey(id), session);
             let details = self.get_session_details_mut(session);
             let previous_id = std::mem::replace(&mut details.id, id);
@@ -186,7 +186,7 @@ impl Kernel {
         check_limit("idle_timeout_s", idle_timeout_s, self.config.max_idle_timeout_s)
             .and_then(|()| self.check_session_count(client))
             .map_err(create_invalid_error)?;
-        let session = self.names.allocate_holder(true);
+        let session = self.names.allocate_holder(crate::identity::HolderKind::Session);
         let timeout = Duration::from_secs(idle_timeout_s.into());
         let alarm = self.schedule_alarm(session, timeout, Alarm::CheckIdleSession);
         self.store.insert(UsageKey(session), Usage::default());

@@ -270,7 +270,7 @@ impl Kernel {
         let Some(component) = identity.get_component() else { return Ok(identity) };
         // The row that holds a shard's own dead letters has an `Admin`, but no root.
         let is_kernel_root = matches!(capability, Capability::Root(_))
-            && HolderId::from_hosted(component) == HolderId::KERNEL;
+            && HolderId::from_home(component) == HolderId::KERNEL;
         if is_kernel_root || component.shard == ShardId::CONTROL {
             let message = format!("component={component} does not exist");
             return Err(RequestError::NotFound { message });

@@ -24,7 +24,7 @@ const fn get_sequential_lane(holder: HolderId) -> Lane {
 }
 
 /// Format version 3 had one such lane for all clients. Its messages precede their clients' later ones too.
-const COMMON_LANE: Lane = get_sequential_lane(HolderId { is_session: true, ..HolderId::KERNEL });
+const COMMON_LANE: Lane = get_sequential_lane(HolderId::KERNEL_SESSION);
 
 impl Kernel {
     /// The lane of `component` for `message`, which has not been through [`Self::end_transit`].

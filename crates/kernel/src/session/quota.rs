@@ -119,7 +119,7 @@ impl Kernel {
             return None;
         };
         let (sender, reply) = (message.sender, message.reply?);
-        let session = self.find_local_sender(sender).filter(|holder| holder.is_session)?;
+        let session = self.find_local_sender(sender).filter(|holder| holder.is_session())?;
         self.store
             .get(SessionKey(session))
             .filter(|_| promise.is_none_or(|id| id == reply.promise))?;

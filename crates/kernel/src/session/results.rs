@@ -330,7 +330,7 @@ impl Kernel {
         index == 0
             && promise.shard == self.shard
             && !promise.is_monitor
-            && self.store.get_promise(promise).creator.is_none_or(|creator| creator.is_session)
+            && self.store.get_promise(promise).creator.is_none_or(|creator| creator.is_session())
     }
 
     pub(super) fn take_pending_reply(

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     channels::flows::Destination,
-    identity::{HolderId, Identity, ObjectId, PromiseId, Sender},
+    identity::{HolderId, HolderKind, Identity, ObjectId, PromiseId, Sender},
     names::{compose_name, get_lifetime, get_serial},
     references::bodies::BodyId,
 };
@@ -110,12 +110,12 @@ encode_as_parts!(vatwork_types::keys::KeyHash, |hash| (hash.0, hash.1), |(high, 
     high, low
 ));
 encode_as_parts!(ShardId, |shard| shard.0, |shard| ShardId(shard));
-encode_as_parts!(HolderId, |holder| (holder.is_session, holder.epoch, holder.counter), |(
-    is_session,
+encode_as_parts!(HolderId, |holder| (holder.kind, holder.epoch, holder.counter), |(
+    kind,
     epoch,
     counter,
 )| {
-    HolderId { is_session, epoch, counter }
+    HolderId { kind, epoch, counter }
 });
 encode_as_parts!(
     ComponentId,
@@ -137,6 +137,24 @@ encode_as_parts!(ObjectId, |object| (object.owner, object.name), |(owner, name)|
     owner,
     name
 });
+
+impl KeyPart for HolderKind {
+    fn write_to(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Component => output.push(0),
+            Self::Session => output.push(1),
+            Self::Foreign(home) => (2_u64, *home).write_to(output),
+        }
+    }
+
+    fn read_from(input: &mut &[u8]) -> Self {
+        match read_byte(input) {
+            0 => Self::Component,
+            1 => Self::Session,
+            _ => Self::Foreign(read_part(input)),
+        }
+    }
+}
 
 impl KeyPart for ModuleHash {
     fn write_to(&self, output: &mut Vec<u8>) {

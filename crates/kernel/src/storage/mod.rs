@@ -405,7 +405,7 @@ impl Store {
 
     /// `None` once `holder` has ended. From then on only the sweeper touches its tables.
     pub fn get_live_incarnation(&mut self, holder: HolderId) -> Option<Incarnation> {
-        if holder.is_session {
+        if holder.is_session() {
             return self.get(SessionKey(holder)).map(|_| 1);
         }
         let component = self.find_component(holder)?;

@@ -37,7 +37,7 @@ fn add_key_part_pins(pins: &mut Pins) {
         part.write_to(&mut bytes);
         pins.add_bytes(&format!("key part {name}"), &bytes);
     }
-    let holder = HolderId { is_session: true, epoch: 300, counter: 2 };
+    let holder = HolderId { kind: crate::identity::HolderKind::Session, epoch: 300, counter: 2 };
     let owner = ComponentId { shard: ShardId(3), epoch: Epoch(400), counter: 5 };
     let promise = PromiseId { shard: ShardId(6), is_monitor: true, epoch: 700, counter: 8 };
     let name = compose_name(NameKind::Timer, 9, 1000, 11);

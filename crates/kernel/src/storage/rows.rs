@@ -246,7 +246,7 @@ pub struct Promise {
 impl Promise {
     /// The charge for the outcome of this row of `shard`.
     pub fn get_charge(&self, shard: ShardId) -> Option<Charge> {
-        Some(get_outcome_charge(Sender { shard, holder: self.creator? }, self.outcome.as_ref()?))
+        Some(get_outcome_charge(Sender::new(shard, self.creator?), self.outcome.as_ref()?))
     }
 }
 

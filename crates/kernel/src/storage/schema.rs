@@ -140,7 +140,7 @@ define_tables! {
     250 Lazy live_components: LiveComponentKey(component: HolderId) => ();
     /// Each terminated component that a rollout has upgraded. It outlasts the exit record.
     251 Lazy rollout_exits: RolloutExitKey(component: HolderId) => crate::inspect::rollout_targets::RolloutExit;
-    /// The collected components of an epoch, from counter `4096 * index`.
+    /// The collected components of an epoch, from counter `4096 * index`. The high half of `index` is a foreign home.
     231 Lazy exit_bits: ExitBitsKey(epoch: u64, index: u64) => crate::lifecycle::exit_records::ExitBits;
     /// Absent until the first component is swept.
     232 Resident exit_collection: ExitCollectionKey(unit: ())

@@ -32,7 +32,7 @@ const ALARM_TASK: Task = Task::for_shard(TaskKind::Alarms, WorkClass::Foreground
 type AlarmId = (u64, HolderId, LocalName);
 
 fn create_key((time_us, holder, name): AlarmId) -> AlarmKey {
-    AlarmKey(holder.is_session, time_us, holder, name)
+    AlarmKey(holder.is_session(), time_us, holder, name)
 }
 
 /// Invariant: `loaded` holds exactly the alarms whose keys precede `unloaded`.

@@ -93,7 +93,9 @@ impl Kernel {
         let Some(&(alarm, snapshot)) = queue.and_then(VecDeque::front) else {
             return TaskState::from_readiness(self.review_due_timers(component));
         };
-        if let Some(peer) = self.deferred.find_sending_peer(component, snapshot.arrival_end) {
+        if let Some(peer) =
+            self.deferred.find_sending_peer(self.get_component_id(component), snapshot.arrival_end)
+        {
             self.apply_deferred_segment(peer, None);
             return TaskState::Ready;
         }

@@ -44,7 +44,7 @@ impl Default for Timers {
             cursors,
             wake_times,
             skipped_times_us,
-            unloaded: KeyRange::from_prefix::<TimerKey>(false),
+            unloaded: KeyRange::from_prefix::<TimerKey>(()),
         }
     }
 }

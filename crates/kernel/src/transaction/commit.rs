@@ -30,7 +30,7 @@ impl Kernel {
     pub(crate) fn commit_transaction(&mut self, mut transaction: Transaction) {
         transaction.mark_private_calls();
         let Transaction { component, trace, retry, mut changes, .. } = transaction;
-        let component = HolderId::from_hosted(component);
+        let component = self.get_holder_id(component);
         for (promise, callee) in &changes.promises {
             self.create_promise(*promise, component, *callee, retry);
         }

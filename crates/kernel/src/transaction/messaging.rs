@@ -14,7 +14,6 @@ use super::{
 use crate::{
     delivery::dead_letters::truncate_text,
     identity::{Identity, Message, Resolver, ResolverRole, Sender},
-    location::get_location,
     names::DURABLE,
     promises::{MAX_FORWARD_COUNT, watchers::Trigger},
     quota::payers::Payer,
@@ -94,7 +93,7 @@ impl Scope<'_> {
 
     /// The promise gets no record, so it cannot be watched.
     fn allocate_resolver(&mut self, role: ResolverRole) -> Resolver {
-        let promise = self.names.allocate_promise(get_location(self.transaction.component));
+        let promise = self.names.allocate_promise(self.transaction.shard);
         Resolver::new(promise, self.holder, role)
     }
 

@@ -32,7 +32,7 @@ use vatwork_abi::{
 };
 use vatwork_layouts::stamps::Stamps;
 use vatwork_types::{
-    ComponentId,
+    ComponentId, ShardId,
     engine::{SyscallFlow, SyscallHandler},
 };
 
@@ -185,6 +185,8 @@ impl Changes {
 
 pub struct Transaction {
     component: ComponentId,
+    /// The host of `component`.
+    shard: ShardId,
     version: Version,
     unix_us: u64,
     trace: Trace,
@@ -213,12 +215,14 @@ impl Transaction {
     /// `changes` must be empty.
     pub fn new(
         component: ComponentId,
+        shard: ShardId,
         version: Version,
         unix_us: u64,
         changes: Box<Changes>,
     ) -> Self {
         Self {
             component,
+            shard,
             version,
             unix_us,
             trace: Trace::default(),
@@ -269,7 +273,7 @@ impl Transaction {
     }
 
     pub fn get_holder(&self) -> HolderId {
-        HolderId::from_hosted(self.component)
+        HolderId::from_component(self.shard, self.component)
     }
 
     pub fn get_retry_chain(&self) -> RetryChain {

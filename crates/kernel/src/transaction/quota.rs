@@ -39,7 +39,7 @@ impl Scope<'_> {
         let credit_bytes = match purpose {
             Purpose::Start(_) => {
                 let allowance_bytes = match self.store.peek_message(self.holder, lane).sender {
-                    requester if requester.holder.is_session => START_ALLOWANCE_BYTES,
+                    requester if requester.holder.is_session() => START_ALLOWANCE_BYTES,
                     // The disks are full, and one allowance for each of many targets would add up.
                     _ if quota_bytes == 0 => 0,
                     _ => {
@@ -140,7 +140,8 @@ impl Scope<'_> {
         let mut released_bytes = 0;
         for subscription in watcher.map_or(Vec::new(), |watcher| watcher.subscriptions.clone()) {
             let promise = self.store.get_promise(subscription.promise);
-            let charge = promise.get_charge(sender.shard).filter(|_| promise.reference_count == 1);
+            let charge =
+                promise.get_charge(self.transaction.shard).filter(|_| promise.reference_count == 1);
             released_bytes += charge.map_or(0, |charge| get_own_bytes(sender, charge));
         }
         let total_bytes = self.store.get(ChargeKey(sender)).copied().unwrap_or(0);

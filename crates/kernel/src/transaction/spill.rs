@@ -11,7 +11,6 @@ use vatwork_abi::{LocalName, Record};
 use super::{Changes, Effect, Transaction};
 use crate::{
     Kernel,
-    identity::HolderId,
     names::is_root,
     references::bodies::{BodyId, records::refer_to_body},
 };
@@ -119,7 +118,7 @@ impl Kernel {
         } else {
             return false;
         };
-        let name = self.import_body(HolderId::from_hosted(*component), body);
+        let name = self.import_body(self.get_holder_id(*component), body);
         record.into_iter().for_each(|record| refer_to_body(record, body, name));
         *shared_bytes += bytes.len();
         spill.body_names.insert(name);

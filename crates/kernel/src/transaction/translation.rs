@@ -8,7 +8,6 @@ use vatwork_abi::{
 use super::{NewImport, Scope, Staged, Trap, check_limit};
 use crate::{
     identity::{Identity, ObjectId, PromiseId, Resolver, map_value},
-    location::get_location,
     names::{DURABLE, has_ended},
     references::bodies::{BodySlot, measure_value, records::is_body_name},
     storage::{
@@ -59,7 +58,7 @@ impl Scope<'_> {
             return Some(*name);
         }
         // The delivered event holds one count, and an entry would hold another. This saves a read.
-        if let Some(key) = identity.to_remote_key(get_location(self.transaction.component))
+        if let Some(key) = identity.to_remote_key(self.transaction.shard)
             && self.store.get(key).is_some_and(|row| row.reference_count == 1)
         {
             debug_assert!(self.store.get(ImportNameKey(identity, self.holder)).is_none());

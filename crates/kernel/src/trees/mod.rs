@@ -87,7 +87,7 @@ impl Store {
     }
 
     pub fn get_owners(&mut self, holder: HolderId) -> Owners {
-        let member = (!holder.is_session).then(|| self.get(TreeMemberKey(holder))).flatten();
+        let member = (!holder.is_session()).then(|| self.get(TreeMemberKey(holder))).flatten();
         Owners(member.map(|member| member.ancestry.ancestors.clone()))
     }
 }
@@ -104,7 +104,7 @@ impl Kernel {
     /// The ancestry of a component that `parent` spawns. Only its own shard knows its ancestors.
     pub(crate) fn derive_ancestry(&mut self, parent: Sender) -> Option<Ancestry> {
         let ancestors = match parent {
-            _ if parent.holder.is_session => return None,
+            _ if parent.holder.is_session() => return None,
             _ if let Some(holder) = self.find_local_sender(parent) => {
                 self.store.get_ancestors(holder)
             }

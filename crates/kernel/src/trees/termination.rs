@@ -113,7 +113,7 @@ impl Kernel {
         let TerminateArguments { reason } = decode_arguments(request)?;
         // It ends components whose `Admin` the caller lacks, and leaves a row in every shard.
         // The session's shard has checked the token only if the command named the `Admin` itself.
-        if !request.sender.holder.is_session || request.forward_count > 0 {
+        if !request.sender.holder.is_session() || request.forward_count > 0 {
             return Err(create_failure(
                 "only an operator can call terminate_tree, and not through a promise or a redelivery",
             ));
@@ -175,7 +175,7 @@ impl Kernel {
         let Some(shards) = self.trees.terminations.confirmations.get_mut(&tree) else { return };
         shards.insert(shard);
         if self.list_unconfirmed_shards(tree).is_empty() {
-            self.scheduler.wake_component(HolderId::from_hosted(tree));
+            self.scheduler.wake_component(self.get_holder_id(tree));
         }
     }
 

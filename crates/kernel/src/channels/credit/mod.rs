@@ -126,7 +126,7 @@ impl Meter<'_> {
             }
             Sink::Lane(target, _) => self.measure_flow(
                 get_location(target),
-                Destination::Component(HolderId::from_hosted(target)),
+                Destination::Component(HolderId::from_component(get_location(target), target)),
             ),
             Sink::Results(creator) => {
                 self.measure_flow(creator.shard, Destination::Results(creator.holder))
@@ -142,8 +142,10 @@ impl Meter<'_> {
                 QueueSize { wait_chain, ..self.estimate_size(length, message_bytes) }
             }
             Sink::Notifications => {
-                let length = self.scheduler.get_notification_count(self.sender.holder);
-                let chains = self.wait_chains.get(&self.sender.holder).into_iter().flatten();
+                let length =
+                    self.scheduler.get_notification_count(self.sender.to_holder(self.shard));
+                let chains =
+                    self.wait_chains.get(&self.sender.to_holder(self.shard)).into_iter().flatten();
                 let wait_chain = chains
                     .filter(|(lane, _)| lane.has_foreground_notifications())
                     .fold(WaitChain::EMPTY, |merged, (_, chain)| merged.merge_chain(*chain));
@@ -164,7 +166,7 @@ impl Meter<'_> {
     }
 
     fn measure_flow(&mut self, peer: ShardId, destination: Destination) -> QueueSize {
-        let queue = self.store.get(FlowKey(self.sender.holder, peer, destination));
+        let queue = self.store.get(FlowKey(self.sender.to_holder(self.shard), peer, destination));
         queue.map_or(QueueSize::EMPTY, |queue| {
             QueueSize::new(queue.items.end - queue.items.start, queue.byte_count)
         })
@@ -240,14 +242,14 @@ impl Kernel {
         let Credits { accounts, wait_chains } = &mut self.channels.credits;
         let account = accounts.get_mut(&component)?;
         let (store, scheduler) = (&mut self.store, &self.scheduler);
-        let (shard, sender) = (self.shard, Sender { shard: self.shard, holder: component });
+        let (shard, sender) = (self.shard, Sender::new(self.shard, component));
         Some((account, Meter { shard, sender, store, scheduler, wait_chains }))
     }
 
     /// A session gets no account: admission refuses its calls instead.
     fn open_account(&mut self, component: HolderId) -> Option<&mut Account> {
         if !self.channels.credits.accounts.contains_key(&component) {
-            self.store.get_live_incarnation(component).filter(|_| !component.is_session)?;
+            self.store.get_live_incarnation(component).filter(|_| !component.is_session())?;
             let account = Account::new(
                 self.get_component_id(component),
                 self.config.flow_credit_bytes,
@@ -301,7 +303,8 @@ impl Kernel {
     pub(crate) fn check_message_credit(&mut self, sink: Sink, message: &Message) {
         let (sender, message_bytes) = (message.sender, get_message_bytes(message));
         let size = self.create_meter(sender).measure_queue(sink, message_bytes);
-        if sender.holder.is_session || size.get_weighted_bytes() <= self.config.flow_credit_bytes {
+        if sender.holder.is_session() || size.get_weighted_bytes() <= self.config.flow_credit_bytes
+        {
             return;
         }
         match self.find_local_sender(sender) {
@@ -327,11 +330,7 @@ impl Kernel {
                 self.report_queue_size(sender, Sink::Starts, size);
             }
             (_, Destination::Results(creator)) => {
-                self.open_balance(
-                    holder,
-                    Sink::Results(Sender { shard: peer, holder: creator }),
-                    ITEM_BYTES,
-                );
+                self.open_balance(holder, Sink::Results(Sender::new(peer, creator)), ITEM_BYTES);
             }
             _ => {}
         }

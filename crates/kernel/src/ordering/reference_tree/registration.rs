@@ -119,7 +119,9 @@ impl Kernel {
         self.store.delete_range(&old_nodes.start, &old_nodes.end);
         *self.store.get_slot(RegistrationKey(())) = Some(Registration {
             round,
-            first_new_holder: Some(self.names.allocate_holder(false)),
+            first_new_holder: Some(
+                self.names.allocate_holder(crate::identity::HolderKind::Component),
+            ),
             peers: peers.clone(),
             unstarted_peers: peers.clone(),
             unfinished_peers: peers.clone(),

@@ -64,7 +64,7 @@ mod tests {
     #[test]
     fn timers_of_version_2_keep_their_deadlines_and_follow_the_inbox() {
         let component = HolderId { counter: 1, ..HolderId::KERNEL };
-        let session = HolderId { is_session: true, ..component };
+        let session = HolderId { kind: crate::identity::HolderKind::Session, ..component };
         let name = get_root_name(component);
         let bounds = encode(&LaneBounds { events: 2..5, foreground_end: 5 });
         let mut expected_rows = BTreeMap::from([
