@@ -48,6 +48,8 @@ pub trait Key: KeyPart + Clone + Debug + Eq + Hash + 'static {
     const TAG: u8;
     const IS_RESIDENT: bool;
     const IS_BULK: bool;
+    #[expect(dead_code, reason = "nothing exports a component yet")]
+    const MOVE_CLASS: schema::MoveClass;
     type Row: Serialize + DeserializeOwned + 'static;
 
     fn select_cache(caches: &mut Caches) -> &mut TableCache<Self>;
