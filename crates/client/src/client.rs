@@ -95,15 +95,6 @@ impl Client {
         }
     }
 
-    /// A number that changes whenever the state of `component` may have been rewound, as by a restore.
-    pub async fn get_generation(&self, component: ComponentId) -> Result<u32> {
-        let body = RequestBody::Shard(component.shard, ShardRequest::GetGeneration(component));
-        match self.send_request(ClientRequest::Routed(body)).await? {
-            Response::Generation(generation) => Ok(generation),
-            response => Err(Error::from_unexpected_response(response)),
-        }
-    }
-
     /// The component whose upgrade marker is in `outcome`, which `session` received. `None` if there
     /// is no marker, or if the session has ended since.
     pub async fn identify_upgrade(

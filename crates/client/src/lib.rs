@@ -24,6 +24,7 @@ mod dispatch;
 mod driver;
 mod error;
 mod grpc;
+mod hosts;
 mod maintenance;
 mod moved_names;
 mod name_table;

@@ -11,7 +11,7 @@ use vatwork_types::{
     backup::{BackupRequest, CAPTURE_ACTION, CutStep, RestoreStep},
     control::{ActionBatch, ControlRequest},
     inspect::{Query, Report},
-    request::{RequestBody, RequestError, ShardRequest},
+    request::{RequestBody, RequestError, Response, ShardRequest},
     session::{Capability, CommandId, SessionOperation},
 };
 
@@ -26,7 +26,14 @@ pub(crate) enum Admission {
     Prepare(Preparation),
 }
 
+pub(crate) enum Prepared {
+    Forward(RequestBody),
+    Answer(Response),
+}
+
 pub(crate) enum Preparation {
+    /// For a client that does not follow moves itself.
+    GetGeneration(ComponentId),
     ResolveName {
         session: SessionId,
         name: String,
@@ -137,6 +144,11 @@ pub(crate) fn admit_request(
         }
         _ => caller.check_operator()?,
     }
+    if let RequestBody::Shard(ShardId::CONTROL, ShardRequest::GetGeneration(component)) = body
+        && origin == Origin::Client
+    {
+        return Ok(Admission::Prepare(Preparation::GetGeneration(component)));
+    }
     // The session's shard checks its own components.
     let imported_component =
         body.get_imported_component().filter(|component| component.shard != body.get_shard());
@@ -212,8 +224,12 @@ fn describe_audited_action(body: &RequestBody) -> Option<String> {
 pub(crate) async fn prepare_request(
     client: &Client,
     preparation: Preparation,
-) -> vatwork_client::Result<RequestBody> {
-    match preparation {
+) -> vatwork_client::Result<Prepared> {
+    let body = match preparation {
+        Preparation::GetGeneration(component) => {
+            let request = ShardRequest::GetGeneration(component);
+            return client.send_to_host(component.shard, request).await.map(Prepared::Answer);
+        }
         Preparation::CheckKey { check, key, body } => {
             check_other_shards(client, &check, body.get_shard(), &key).await.map(|()| *body)
         }
@@ -227,7 +243,7 @@ pub(crate) async fn prepare_request(
             }
             let unbind = ControlRequest::UnbindName { name: name.clone(), component };
             if may_store_keys(client, component).await? {
-                return Ok(RequestBody::Control(unbind));
+                return Ok(Prepared::Forward(RequestBody::Control(unbind)));
             }
             // Otherwise the name's first keyed request would need the shard of `component`.
             operator.send_control(unbind).await?;
@@ -252,7 +268,7 @@ pub(crate) async fn prepare_request(
                     return Err(RequestError::NotFound { message }.into());
                 }
             }
-            let Some(action) = action else { return Ok(*body) };
+            let Some(action) = action else { return Ok(Prepared::Forward(*body)) };
             let batch = ActionBatch::from_repeatable_action(action, get_unix_time_us());
             let operator = Operator::new(client);
             let record = operator.send_control(ControlRequest::RecordActions(batch));
@@ -268,5 +284,6 @@ pub(crate) async fn prepare_request(
             };
             Ok(*body)
         }
-    }
+    };
+    body.map(Prepared::Forward)
 }

@@ -23,7 +23,7 @@ use vatwork_types::{
 
 use crate::{
     Gateway, IngressPermit, RequestBatch,
-    admission::{Admission, Origin, Preparation, admit_request, prepare_request},
+    admission::{Admission, Origin, Preparation, Prepared, admit_request, prepare_request},
     authentication::Caller,
     budget::Holder,
     gateway::Tables,
@@ -169,7 +169,8 @@ impl FrameReader {
             prepare_request(&local_client.client, preparation).await
         };
         match prepare.await {
-            Ok(body) => {
+            Ok(Prepared::Answer(response)) => self.answer_request(request_id, response),
+            Ok(Prepared::Forward(body)) => {
                 let request = self.build_request(request_id, body);
                 self.forward_requests(vec![request], size_of::<Request>() + permit.num_permits())
                     .await;
@@ -244,9 +245,12 @@ impl FrameReader {
     }
 
     fn refuse_request(&self, request_id: u64, error: RequestError) {
+        self.answer_request(request_id, Response::Refused(error));
+    }
+
+    fn answer_request(&self, request_id: u64, response: Response) {
         self.update_outbox(|outbox| outbox.count_requests(1));
-        self.gateway
-            .deliver_responses([(self.get_reply_address(request_id), Response::Refused(error))]);
+        self.gateway.deliver_responses([(self.get_reply_address(request_id), response)]);
     }
 
     fn update_outbox(&self, update: impl FnOnce(&mut Outbox)) {

@@ -307,7 +307,9 @@ async fn half_closed_stream_ends_after_the_last_response() {
     stream.sender.close_channel();
     let address = node.batches.recv().await.unwrap().requests[0].reply_to;
     assert_eq!(stream.receive_frame().await.unwrap().responses[0].0, 1);
-    for response in [Response::Accepted { promise: None, fingerprint: 0 }, Response::Done] {
+    for response in
+        [Response::Accepted { promise: None, fingerprint: 0, host: None }, Response::Done]
+    {
         node.gateway.deliver_responses([(address, response.clone())]);
         assert_eq!(stream.receive_frame().await.unwrap().responses, [(0, response)]);
     }

@@ -7,7 +7,7 @@ use vatwork_sdk::Reference;
 use vatwork_types::{
     ShardId,
     inspect::{ComponentDetails, DeadLetter, LogRecord, Query, Report, ShardStatistics},
-    request::{Response, ShardRequest},
+    request::{RequestError, Response, ShardRequest},
 };
 
 use crate::{TestCluster, cluster::get_index, session::report_unexpected_response};
@@ -79,19 +79,32 @@ impl TestCluster {
         audit_shards(&readers.iter().map(|(id, reader)| (*id, &**reader)).collect::<Vec<_>>())
     }
 
-    /// Commits the shard's batches, and runs no component unless its leader is still starting.
+    /// Commits the shard's batches, and runs no component unless its leader is still starting or the queried component
+    /// is moving.
     #[track_caller]
-    fn run_query(&mut self, shard: ShardId, query: Query) -> Report {
+    fn run_query(&mut self, mut shard: ShardId, query: Query) -> Report {
+        for redirect_count in 0.. {
+            match self.send_query(shard, query.clone()) {
+                Some(Response::Report(report)) => return *report,
+                Some(Response::Refused(RequestError::Moved { shard: host })) => shard = host,
+                response => report_unexpected_response(response),
+            }
+            if redirect_count > 0 {
+                self.run_until_idle();
+            }
+        }
+        unreachable!("the range has no end")
+    }
+
+    #[track_caller]
+    fn send_query(&mut self, shard: ShardId, query: Query) -> Option<Response> {
         let (now, index) = (self.get_now(), get_index(shard));
         let request_id = self.send_request(index, ShardRequest::Inspect(query));
         self.shards[index].kernel.serve_sessionless_requests();
         self.shards[index].seal_batch(now);
         self.commit_batches(index);
         self.run_until(|cluster| cluster.session.responses.contains_key(&request_id));
-        match self.session.responses.remove(&request_id) {
-            Some(Response::Report(report)) => *report,
-            response => report_unexpected_response(response),
-        }
+        self.session.responses.remove(&request_id)
     }
 }
 

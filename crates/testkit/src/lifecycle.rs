@@ -110,10 +110,10 @@ impl TestCluster {
         self.import_capability(Capability::Admin(component))
     }
 
-    /// The shard of the owner of `reference`.
+    /// The shard that runs the owner of `reference`.
     #[track_caller]
     pub fn get_shard(&mut self, reference: impl Reference) -> u32 {
-        self.identify_owner(reference).shard.0
+        self.inspect(reference).summary.get_host().0
     }
 
     #[track_caller]

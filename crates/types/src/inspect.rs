@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, LogLevel, Manifest, ModuleHash, Value};
 
-use crate::{ComponentId, SessionId, TokenId, TraceId, overload::Cause};
+use crate::{ComponentId, SessionId, ShardId, TokenId, TraceId, overload::Cause};
 
 /// Each variant is answered by the [`Report`] variant of the same name. Lists are paged: pass the
 /// last element's identifier as `after`, until a page is empty.
@@ -83,7 +83,8 @@ pub enum Query {
         component: ComponentId,
         after: Option<crate::keys::KeyHash>,
     },
-    /// Examines a bounded number of components, so a page can be empty. Start with an empty `cursor`.
+    /// Examines a bounded number of the components that the shard hosts, so a page can be empty. Start with an empty
+    /// `cursor`. One that moves between two pages can be missed.
     ComponentSearch {
         filter: ComponentFilter,
         cursor: Vec<u8>,
@@ -92,6 +93,53 @@ pub enum Query {
     TargetStates {
         targets: Vec<(ComponentId, Incarnation)>,
     },
+    /// Like `ComponentSearch`, for the components that were spawned in the shard. Moves hide none of them.
+    HomeSearch {
+        filter: ComponentFilter,
+        cursor: Vec<u8>,
+    },
+    /// For at most [`MAX_TARGET_QUERY_LENGTH`] components. One that fails `filter` is absent.
+    Summaries {
+        components: Vec<ComponentId>,
+        filter: ComponentFilter,
+    },
+}
+
+impl Query {
+    /// The component whose host must answer.
+    pub fn get_component(&self) -> Option<ComponentId> {
+        match self {
+            Self::Component { component }
+            | Self::Logs { component, .. }
+            | Self::DeadLetters { component, .. }
+            | Self::DeadLetter { component, .. }
+            | Self::DecidedPromises { component, .. }
+            | Self::Watchers { component, .. }
+            | Self::UsedKeys { component, .. } => Some(*component),
+            Self::Statistics
+            | Self::Components { .. }
+            | Self::TransientHolders { .. }
+            | Self::Upgrades
+            | Self::Trace { .. }
+            | Self::Sessions { .. }
+            | Self::KeyStatus { .. }
+            | Self::IsAllocated { .. }
+            | Self::ComponentSearch { .. }
+            | Self::TargetStates { .. }
+            | Self::HomeSearch { .. }
+            | Self::Summaries { .. } => None,
+        }
+    }
+}
+
+/// The answer for one component of a query about several.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lookup<T> {
+    Found(T),
+    Absent,
+    /// This shard must answer instead.
+    Moved(ShardId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,8 +161,10 @@ pub enum Report {
     IsAllocated(bool),
     UsedKeys(crate::keys::KeyPage),
     ComponentSearch(ComponentPage),
-    /// `None` for a component that was lost with its shard.
-    TargetStates(Vec<Option<TargetState>>),
+    /// A component that was lost with its shard is absent.
+    TargetStates(Vec<Lookup<TargetState>>),
+    HomeSearch(ComponentPage),
+    Summaries(Vec<Lookup<ComponentSummary>>),
 }
 
 pub const MAX_TARGET_QUERY_LENGTH: usize = 128;
@@ -147,6 +197,8 @@ pub enum ExitFilter {
 pub struct ComponentPage {
     /// A component that terminates during a search can occur on two pages.
     pub components: Vec<ComponentSummary>,
+    /// In a `HomeSearch`, the examined components that other shards host. The filter was not applied to them.
+    pub moved_components: Vec<(ComponentId, ShardId)>,
     /// `None` on the last page.
     pub cursor: Option<Vec<u8>>,
 }
@@ -250,6 +302,9 @@ pub enum ComponentStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ComponentSummary {
     pub component: ComponentId,
+    /// The shard that runs it, or in which it has terminated. `None` from a node of release 0.3.
+    #[serde(default)]
+    pub host: Option<ShardId>,
     pub module: ModuleHash,
     pub incarnation: Incarnation,
     pub status: ComponentStatus,
@@ -272,6 +327,12 @@ pub struct ComponentSummary {
     pub ancestors: Vec<ComponentId>,
     #[serde(default)]
     pub activity: ComponentActivity,
+}
+
+impl ComponentSummary {
+    pub fn get_host(&self) -> ShardId {
+        self.host.unwrap_or(self.component.shard)
+    }
 }
 
 /// What a component has done, over all incarnations, since its shard's leader took over. The counts

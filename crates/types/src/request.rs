@@ -97,13 +97,23 @@ pub enum ShardRequest {
     Session { session: SessionId, options: RequestOptions, operation: SessionOperation },
     /// Operators only.
     Inspect(Query),
-    /// Returns `Generation`, whether or not the component exists.
+    /// Returns `Generation`, whether or not the component exists. If a client addresses it to the
+    /// control group, its node finds the host.
     GetGeneration(ComponentId),
     /// Operators only. Returns `Done`.
     InheritKeys(Box<KeyInheritance>),
 }
 
 impl ShardRequest {
+    /// The component whose host must answer. Any other shard refuses the request as `Moved`.
+    pub fn get_component(&self) -> Option<ComponentId> {
+        match self {
+            Self::Inspect(query) => query.get_component(),
+            Self::GetGeneration(component) => Some(*component),
+            Self::OpenSession { .. } | Self::Session { .. } | Self::InheritKeys(_) => None,
+        }
+    }
+
     /// The approximate size of the request's variable-length parts, for bounding queues.
     pub fn get_payload_size(&self) -> usize {
         match self {
@@ -138,14 +148,20 @@ pub enum Response {
         promise: Option<LocalName>,
         /// For `RequestOptions::fingerprint`. 0 unless the command has a key.
         fingerprint: u64,
+        /// The host of the message's target, unless that is the session's shard or is unknown.
+        host: Option<ShardId>,
     },
     Settled(Outcome),
     Report(Box<Report>),
     Control(Box<ControlResponse>),
     Refused(RequestError),
     Backup(BackupResponse),
-    /// Changes whenever the component's state may have been rewound.
-    Generation(u32),
+    Generation {
+        /// Changes whenever the component's state may have been rewound.
+        generation: u32,
+        /// `None` from a node of release 0.3, where it is the shard in the component's ID.
+        host: Option<ShardId>,
+    },
 }
 
 /// Why a request was not performed.
@@ -187,6 +203,9 @@ pub enum RequestError {
         "the message was not sent, because an earlier one to its target was refused: repeat both in order"
     )]
     PredecessorRefused,
+    /// Another shard must answer. During a move, two shards can name each other.
+    #[error("the component has moved: repeat the request in shard={shard}")]
+    Moved { shard: ShardId },
 }
 
 /// Ends the message of every key's `Conflict`. The Rust client of 0.3 recognizes one by this text.
@@ -245,7 +264,8 @@ impl RequestError {
             | Self::NotFound { .. }
             | Self::PermissionDenied { .. }
             | Self::LoadShed { .. }
-            | Self::PredecessorRefused => false,
+            | Self::PredecessorRefused
+            | Self::Moved { .. } => false,
         }
     }
 }

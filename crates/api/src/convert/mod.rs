@@ -90,7 +90,7 @@ mod tests {
     fn unknown_field_of_an_operator_request_is_refused_unless_it_is_null() {
         let decode = |field: &str| {
             let text = format!(r#"{{"list_names": {{"limit": 5, {field}}}}}"#);
-            ClientRequest::try_from(Body::ControlJson(text))
+            super::request::decode_request(Body::ControlJson(text), Default::default())
         };
         let error = decode(r#""afterr": "a""#).unwrap_err().to_string();
         assert!(error.ends_with("unknown field `list_names.afterr`"), "{error}");

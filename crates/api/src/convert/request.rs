@@ -8,8 +8,8 @@ use vatwork_types::{
 };
 
 use super::{
-    MalformedMessage, Result, convert_field, decode_postcard, decode_request_json, encode_json,
-    encode_postcard,
+    MalformedMessage, Result, decode_postcard, decode_request_json, encode_json, encode_postcard,
+    require_field,
 };
 use crate::{
     ClientFrame, ClientRequest, KeyCheck, MAX_FRAME_REQUEST_COUNT,
@@ -21,10 +21,16 @@ const PROTOCOL_VERSION: u32 = 4;
 
 impl From<ClientFrame> for proto::ClientFrame {
     fn from(frame: ClientFrame) -> Self {
-        let requests = frame
-            .requests
-            .into_iter()
-            .map(|(request_id, request)| proto::Request { request_id, body: Some(request.into()) });
+        let requests = frame.requests.into_iter().map(|(request_id, request)| {
+            let shard = match request {
+                ClientRequest::Routed(RequestBody::Shard(
+                    shard,
+                    ShardRequest::GetGeneration(_),
+                )) => shard.0,
+                _ => 0,
+            };
+            proto::Request { request_id, body: Some(request.into()), shard }
+        });
         Self { requests: requests.collect() }
     }
 }
@@ -38,8 +44,9 @@ impl TryFrom<proto::ClientFrame> for ClientFrame {
             return Err(MalformedMessage(message));
         }
         let mut requests = Vec::with_capacity(frame.requests.len());
-        for request in frame.requests {
-            requests.push((request.request_id, convert_field(request.body, "Request.body")?));
+        for proto::Request { request_id, body, shard } in frame.requests {
+            let body = require_field(body, "Request.body")?;
+            requests.push((request_id, decode_request(body, ShardId(shard))?));
         }
         Ok(Self { requests })
     }
@@ -124,57 +131,52 @@ fn encode_session_request(
     })
 }
 
-impl TryFrom<Body> for ClientRequest {
-    type Error = MalformedMessage;
-
-    fn try_from(body: Body) -> Result<Self> {
-        Ok(Self::Routed(match body {
-            Body::Session(request) => return request.try_into(),
-            Body::OpenSession(request) if request.protocol_version > PROTOCOL_VERSION => {
-                return Err(MalformedMessage(format!(
-                    "the client has protocol_version={}, and this node has {PROTOCOL_VERSION}: \
+pub(super) fn decode_request(body: Body, addressed_shard: ShardId) -> Result<ClientRequest> {
+    Ok(ClientRequest::Routed(match body {
+        Body::Session(request) => return request.try_into(),
+        Body::OpenSession(request) if request.protocol_version > PROTOCOL_VERSION => {
+            return Err(MalformedMessage(format!(
+                "the client has protocol_version={}, and this node has {PROTOCOL_VERSION}: \
                      upgrade the nodes first",
-                    request.protocol_version
-                )));
-            }
-            Body::OpenSession(proto::OpenSession {
-                shard,
+                request.protocol_version
+            )));
+        }
+        Body::OpenSession(proto::OpenSession {
+            shard,
+            key,
+            idle_timeout_s,
+            sheds_load,
+            process,
+            protocol_version: _,
+            has_automatic_cleanup,
+        }) => RequestBody::Shard(
+            ShardId(shard),
+            ShardRequest::OpenSession {
                 key,
                 idle_timeout_s,
                 sheds_load,
-                process,
-                protocol_version: _,
-                has_automatic_cleanup,
-            }) => RequestBody::Shard(
-                ShardId(shard),
-                ShardRequest::OpenSession {
-                    key,
-                    idle_timeout_s,
-                    sheds_load,
-                    process: ProcessId(process),
-                    options: OpenOptions { has_automatic_cleanup, submission_time_us: 0 },
-                },
-            ),
-            Body::Inspect(proto::Inspect { shard, query_json }) => {
-                let query = decode_request_json(&query_json, "Inspect.query_json")?;
-                RequestBody::Shard(ShardId(shard), ShardRequest::Inspect(query))
-            }
-            Body::GetGeneration(component) => RequestBody::Shard(
-                ShardId(component.shard),
-                ShardRequest::GetGeneration(component.into()),
-            ),
-            Body::InheritKeys(bytes) => {
-                let (shard, inheritance) = decode_postcard(&bytes, "Request.inherit_keys")?;
-                RequestBody::Shard(shard, ShardRequest::InheritKeys(inheritance))
-            }
-            Body::Backup(bytes) => {
-                let (shard, request) = decode_postcard(&bytes, "Request.backup")?;
-                RequestBody::Backup(shard, request)
-            }
-            Body::PutModule(wasm) => RequestBody::Control(ControlRequest::PutModule { wasm }),
-            Body::ControlJson(text) => {
-                RequestBody::Control(decode_request_json(&text, "Request.control_json")?)
-            }
-        }))
-    }
+                process: ProcessId(process),
+                options: OpenOptions { has_automatic_cleanup, submission_time_us: 0 },
+            },
+        ),
+        Body::Inspect(proto::Inspect { shard, query_json }) => {
+            let query = decode_request_json(&query_json, "Inspect.query_json")?;
+            RequestBody::Shard(ShardId(shard), ShardRequest::Inspect(query))
+        }
+        Body::GetGeneration(component) => {
+            RequestBody::Shard(addressed_shard, ShardRequest::GetGeneration(component.into()))
+        }
+        Body::InheritKeys(bytes) => {
+            let (shard, inheritance) = decode_postcard(&bytes, "Request.inherit_keys")?;
+            RequestBody::Shard(shard, ShardRequest::InheritKeys(inheritance))
+        }
+        Body::Backup(bytes) => {
+            let (shard, request) = decode_postcard(&bytes, "Request.backup")?;
+            RequestBody::Backup(shard, request)
+        }
+        Body::PutModule(wasm) => RequestBody::Control(ControlRequest::PutModule { wasm }),
+        Body::ControlJson(text) => {
+            RequestBody::Control(decode_request_json(&text, "Request.control_json")?)
+        }
+    }))
 }

@@ -8,18 +8,22 @@ use vatwork_types::{
 };
 
 use super::{
-    MalformedMessage, Result, convert_field, decode_json, decode_postcard, encode_json,
-    encode_postcard, require_field,
+    MalformedMessage, Result, decode_json, decode_postcard, encode_json, encode_postcard,
+    require_field,
 };
 use crate::{
     RouteUpdate, ServerFrame,
     proto::{self, Empty, refusal::Kind, response::Body},
 };
 
+/// A client that ignores `host` must not conclude that the component is absent.
+const MOVED_RETRY_DELAY_MS: u32 = 1000;
+
 impl From<ServerFrame> for proto::ServerFrame {
     fn from(frame: ServerFrame) -> Self {
         let responses = frame.responses.into_iter().map(|(request_id, response)| proto::Response {
             request_id,
+            host: get_host(&response).map(|shard| shard.0),
             body: Some(response.into()),
         });
         let route_updates = frame.route_updates.into_iter().map(|update| proto::RouteUpdate {
@@ -40,8 +44,9 @@ impl TryFrom<proto::ServerFrame> for ServerFrame {
 
     fn try_from(frame: proto::ServerFrame) -> Result<Self> {
         let mut responses = Vec::with_capacity(frame.responses.len());
-        for response in frame.responses {
-            responses.push((response.request_id, convert_field(response.body, "Response.body")?));
+        for proto::Response { request_id, body, host } in frame.responses {
+            let body = require_field(body, "Response.body")?;
+            responses.push((request_id, decode_response(body, host.map(ShardId))?));
         }
         let route_updates = frame.route_updates.into_iter().map(|update| RouteUpdate {
             shard: ShardId(update.shard),
@@ -50,6 +55,14 @@ impl TryFrom<proto::ServerFrame> for ServerFrame {
         });
         let topology_version = frame.topology_version;
         Ok(Self { responses, route_updates: route_updates.collect(), topology_version })
+    }
+}
+
+fn get_host(response: &Response) -> Option<ShardId> {
+    match *response {
+        Response::Accepted { host, .. } | Response::Generation { host, .. } => host,
+        Response::Refused(RequestError::Moved { shard }) => Some(shard),
+        _ => None,
     }
 }
 
@@ -72,7 +85,7 @@ impl From<Response> for Body {
             }),
             Response::Imported(name) => Self::Imported(name.into()),
             Response::Identified(component) => Self::Identified(component.into()),
-            Response::Accepted { promise, fingerprint } => {
+            Response::Accepted { promise, fingerprint, host: _ } => {
                 Self::Accepted(proto::Accepted { promise: promise.map(Into::into), fingerprint })
             }
             Response::Settled(Ok(value)) => Self::Fulfilled(value.into()),
@@ -94,44 +107,44 @@ impl From<Response> for Body {
                     kind: Some(error.into()),
                 })
             }
-            Response::Generation(generation) => Self::Generation(generation),
+            Response::Generation { generation, host: _ } => Self::Generation(generation),
         }
     }
 }
 
-impl TryFrom<Body> for Response {
-    type Error = MalformedMessage;
-
-    fn try_from(body: Body) -> Result<Self> {
-        Ok(match body {
-            Body::Done(_) => Self::Done,
-            Body::SessionOpened(opened) => Self::SessionOpened {
-                session: require_field(opened.session, "SessionOpened.session")?.into(),
-                next_sequence: opened.next_sequence,
-                owner: ProcessId(opened.owner),
-                idle_timeout_s: opened.idle_timeout_s,
-                key_deadline: opened.key_deadline,
-            },
-            Body::Imported(name) => Self::Imported(name.try_into()?),
-            Body::Identified(component) => Self::Identified(component.into()),
-            Body::Accepted(accepted) => Self::Accepted {
-                promise: accepted.promise.map(TryInto::try_into).transpose()?,
-                fingerprint: accepted.fingerprint,
-            },
-            Body::Fulfilled(value) => Self::Settled(Ok(value.try_into()?)),
-            Body::Rejected(rejection) => Self::Settled(Err(rejection.try_into()?)),
-            Body::ReportJson(text) => Self::Report(decode_json(&text, "Response.report_json")?),
-            Body::Module(wasm) => Self::Control(Box::new(ControlResponse::Module(wasm))),
-            Body::ControlJson(text) => Self::Control(decode_json(&text, "Response.control_json")?),
-            Body::Backup(bytes) => Self::Backup(decode_postcard(&bytes, "Response.backup")?),
-            Body::Refused(refusal) => {
-                let kind = require_field(refusal.kind, "Refusal.kind")?;
-                let overload = refusal.overload.unwrap_or_default().into();
-                Self::Refused(decode_refusal(kind, refusal.outcome_unknown, overload))
-            }
-            Body::Generation(generation) => Self::Generation(generation),
-        })
-    }
+fn decode_response(body: Body, host: Option<ShardId>) -> Result<Response> {
+    Ok(match body {
+        Body::Done(_) => Response::Done,
+        Body::SessionOpened(opened) => Response::SessionOpened {
+            session: require_field(opened.session, "SessionOpened.session")?.into(),
+            next_sequence: opened.next_sequence,
+            owner: ProcessId(opened.owner),
+            idle_timeout_s: opened.idle_timeout_s,
+            key_deadline: opened.key_deadline,
+        },
+        Body::Imported(name) => Response::Imported(name.try_into()?),
+        Body::Identified(component) => Response::Identified(component.into()),
+        Body::Accepted(accepted) => Response::Accepted {
+            promise: accepted.promise.map(TryInto::try_into).transpose()?,
+            fingerprint: accepted.fingerprint,
+            host,
+        },
+        Body::Fulfilled(value) => Response::Settled(Ok(value.try_into()?)),
+        Body::Rejected(rejection) => Response::Settled(Err(rejection.try_into()?)),
+        Body::ReportJson(text) => Response::Report(decode_json(&text, "Response.report_json")?),
+        Body::Module(wasm) => Response::Control(Box::new(ControlResponse::Module(wasm))),
+        Body::ControlJson(text) => Response::Control(decode_json(&text, "Response.control_json")?),
+        Body::Backup(bytes) => Response::Backup(decode_postcard(&bytes, "Response.backup")?),
+        Body::Refused(_) if let Some(shard) = host => {
+            Response::Refused(RequestError::Moved { shard })
+        }
+        Body::Refused(refusal) => {
+            let kind = require_field(refusal.kind, "Refusal.kind")?;
+            let overload = refusal.overload.unwrap_or_default().into();
+            Response::Refused(decode_refusal(kind, refusal.outcome_unknown, overload))
+        }
+        Body::Generation(generation) => Response::Generation { generation, host },
+    })
 }
 
 impl From<RequestError> for Kind {
@@ -147,6 +160,7 @@ impl From<RequestError> for Kind {
             RequestError::LoadShed { retry_after_ms, .. } => {
                 Self::LoadShedRetryAfterMs(retry_after_ms)
             }
+            RequestError::Moved { .. } => Self::OverloadedRetryAfterMs(MOVED_RETRY_DELAY_MS),
             RequestError::PredecessorRefused => Self::PredecessorRefused(Empty {}),
             RequestError::Invalid { message } => Self::Invalid(message),
             RequestError::NotFound { message } => Self::NotFound(message),

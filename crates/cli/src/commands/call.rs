@@ -189,7 +189,10 @@ impl Arguments {
             }
             None => {
                 let component = resolve_component(operator, &self.target).await?;
-                operator.get_pool().get_session(component.shard).await?
+                operator
+                    .get_pool()
+                    .get_session(operator.get_client().find_host(component).await?)
+                    .await?
             }
         };
         match self.target.parse() {

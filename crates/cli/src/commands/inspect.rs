@@ -64,6 +64,7 @@ fn describe_identity(
     let (status, reason) = split_status(&summary.status);
     let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
     text.add_row(&[&"Component", &summary.component]);
+    text.add_row(&[&"Shard", &summary.get_host()]);
     text.add_row(&[&"Status", &format_args!("{status}{reason}")]);
     if let Some(wait) = wait {
         text.add_row(&[&"Waiting for", wait]);

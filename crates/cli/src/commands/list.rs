@@ -87,6 +87,7 @@ fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
         "QUEUED",
         "TRAPS",
         "DEAD LETTERS",
+        "SHARD",
         "PARENT",
         "LABELS",
     ]);
@@ -104,6 +105,7 @@ fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
             &summary.queued_event_count,
             &summary.trap_count,
             &summary.dead_letter_count,
+            &summary.get_host(),
             &summary.parent.map_or("-".to_owned(), |parent| parent.to_string()),
             &format_labels(summary),
         ]);

@@ -366,7 +366,7 @@ impl RequestQueue {
             Response::Refused(
                 RequestError::Overloaded { .. } | RequestError::OutOfSequence { .. },
             ) => {}
-            Response::Accepted { promise, fingerprint } => {
+            Response::Accepted { promise, fingerprint, host: _ } => {
                 entry.reply.send_ack(promise);
                 if is_current {
                     let entry = self.remove_entry(now, serial_number, statistics);
@@ -588,7 +588,7 @@ mod tests {
                 queue.handle_response(
                     now,
                     attempt,
-                    Response::Accepted { promise: None, fingerprint: 0 },
+                    Response::Accepted { promise: None, fingerprint: 0, host: None },
                     statistics,
                 );
             }

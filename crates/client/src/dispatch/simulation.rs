@@ -268,7 +268,7 @@ impl Simulation {
 
     fn get_stored_response(&self, sequence: u64) -> Response {
         match self.pending_outcomes.contains_key(&sequence) {
-            true => Response::Accepted { promise: None, fingerprint: 0 },
+            true => Response::Accepted { promise: None, fingerprint: 0, host: None },
             false => Response::Settled(Ok(self.admitted_values[sequence as usize - 1].clone())),
         }
     }

@@ -2,26 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use futures::{Stream, TryStreamExt, future::try_join_all, stream};
+use futures::future::try_join_all;
 use vatwork_abi::{Incarnation, LocalName};
-use vatwork_api::ClientRequest;
 use vatwork_types::{
     ComponentId, ShardId, TraceId,
     inspect::{
-        ComponentDetails, ComponentFilter, ComponentSummary, DeadLetter, DeadLetterDetails,
-        DecidedPromise, ExitFilter, LogRecord, Query, Report, ShardStatistics, TraceEvent,
-        UpgradeProgress, WatcherSummary,
+        ComponentDetails, DeadLetter, DeadLetterDetails, DecidedPromise, LogRecord, Query, Report,
+        ShardStatistics, TraceEvent, UpgradeProgress, WatcherSummary,
     },
-    request::{RequestBody, Response, ShardRequest},
+    request::{Response, ShardRequest},
 };
 
 use super::{Operator, PAGE_LIMIT};
 use crate::{Error, Result};
 
 impl Operator {
+    /// If `query` concerns a component that `shard` does not host, its host answers.
     pub async fn inspect(&self, shard: ShardId, query: Query) -> Result<Report> {
-        let body = RequestBody::Shard(shard, ShardRequest::Inspect(query));
-        match self.client.send_request(ClientRequest::Routed(body)).await? {
+        match self.client.send_to_host(shard, ShardRequest::Inspect(query)).await? {
             Response::Report(report) => Ok(*report),
             response => Err(Error::from_unexpected_response(response)),
         }
@@ -39,43 +37,6 @@ impl Operator {
             Report::Component(details) => Ok(*details),
             report => Err(Error::from_unexpected_response(report)),
         }
-    }
-
-    /// Includes every exit record, of which a shard can have 10,000. [`Self::find_components`] can skip them.
-    pub async fn list_components(&self) -> Result<Vec<ComponentSummary>> {
-        self.find_components(&ComponentFilter { exits: ExitFilter::All, ..Default::default() })
-            .await
-    }
-
-    /// Returns them in the order of their IDs.
-    pub async fn find_components(&self, filter: &ComponentFilter) -> Result<Vec<ComponentSummary>> {
-        let lists = self.list_kernel_shards().await?.into_iter().map(|shard| async move {
-            let pages = self.search_shard(shard, filter);
-            let add_page = |mut summaries: BTreeMap<_, _>, page: Vec<ComponentSummary>| {
-                summaries.extend(page.into_iter().map(|summary| (summary.component, summary)));
-                std::future::ready(Ok(summaries))
-            };
-            pages.try_fold(BTreeMap::new(), add_page).await
-        });
-        Ok(try_join_all(lists).await?.into_iter().flat_map(BTreeMap::into_values).collect())
-    }
-
-    /// Yields the pages of a search, some of which may be empty.
-    pub fn search_shard<'a>(
-        &'a self,
-        shard: ShardId,
-        filter: &'a ComponentFilter,
-    ) -> impl Stream<Item = Result<Vec<ComponentSummary>>> + Send + 'a {
-        stream::try_unfold(Some(Vec::new()), move |cursor| async move {
-            let Some(cursor) = cursor else { return Ok(None) };
-            match self
-                .inspect(shard, Query::ComponentSearch { filter: filter.clone(), cursor })
-                .await?
-            {
-                Report::ComponentSearch(page) => Ok(Some((page.components, page.cursor))),
-                report => Err(Error::from_unexpected_response(report)),
-            }
-        })
     }
 
     /// Returns one page of the component's log, oldest first.

@@ -13,14 +13,14 @@ use super::Operator;
 use crate::{Error, Result};
 
 impl Operator {
-    /// The default shard of a deployment: that of a `predecessor` that has idempotency keys, since a
+    /// The default shard of a deployment: the last host of a `predecessor` that has idempotency keys, since a
     /// successor there needs no copy of them, or else a random one that has a majority, if any does.
     pub async fn choose_shard(&self, predecessor: Option<ComponentId>) -> Result<ShardId> {
         if let Some(predecessor) = predecessor
             && let Some(page) = self.read_key_page(predecessor, None).await?
             && !page.keys.is_empty()
         {
-            return Ok(predecessor.shard);
+            return self.client.find_host(predecessor).await;
         }
         let (map, topology) = (self.get_cluster_map().await?, self.client.get_topology());
         let mut available = Topology::clone(&topology);
@@ -43,7 +43,7 @@ impl Operator {
         }
         let mut after = None;
         while let Some(mut page) = self.read_key_page(predecessor, after).await? {
-            if shard == predecessor.shard {
+            if after.is_none() && shard == self.client.find_host(predecessor).await? {
                 page.keys.clear();
             }
             after = page.keys.last().map(|record| record.hash);

@@ -109,7 +109,7 @@ impl Operator {
             Placement::Any => None,
             Placement::Shard(shard) => Some(ShardId(shard)),
             Placement::Near(component) => {
-                Some(self.get_component(component).await?.summary.component.shard)
+                Some(self.get_component(component).await?.summary.get_host())
             }
         })
     }
@@ -162,7 +162,7 @@ impl Operator {
     }
 
     /// Upgrades `component` to `module`, or with `None` to its previous module. References among
-    /// `arguments` must belong to the pool's session in the component's shard.
+    /// `arguments` must belong to the pool's session in the shard of the component's ID.
     pub async fn upgrade(
         &self,
         component: ComponentId,

@@ -6,6 +6,7 @@ mod deployment;
 mod inspection;
 mod key_inheritance;
 mod lifecycle;
+mod search;
 mod sessions;
 mod shards;
 

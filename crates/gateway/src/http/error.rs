@@ -83,6 +83,7 @@ impl From<RequestError> for ApiError {
             RequestError::Conflict { .. }
             | RequestError::OutOfSequence { .. }
             | RequestError::PredecessorRefused
+            | RequestError::Moved { .. }
             | RequestError::ShardLost { .. }
             | RequestError::SessionFenced { .. } => (StatusCode::CONFLICT, "conflict"),
         };

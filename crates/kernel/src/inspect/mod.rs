@@ -16,7 +16,7 @@ use vatwork_types::{
     ComponentId,
     inspect::{
         AwaitedPromise, ComponentDetails, ComponentStatus, ComponentSummary, DecidedPromise,
-        MAX_TARGET_QUERY_LENGTH, Query, Report, StorageUsage, TableSizes, TransientHolders,
+        Lookup, MAX_TARGET_QUERY_LENGTH, Query, Report, StorageUsage, TableSizes, TransientHolders,
         WatcherSummary,
     },
     request::{Principal, RequestError},
@@ -59,8 +59,11 @@ impl Kernel {
             Query::UsedKeys { component, after } => {
                 Report::UsedKeys(self.read_key_page(component, after))
             }
+            // The home of a component has a route only if that exists.
             Query::IsAllocated { component } => Report::IsAllocated(
-                self.require_component(component).is_ok() || self.is_lost_component(component),
+                self.get_location(component) != component.shard
+                    || self.require_component(component).is_ok()
+                    || self.is_lost_component(component),
             ),
             Query::Upgrades => Report::Upgrades(self.list_upgrades()),
             Query::Trace { trace, cursor } => Report::Trace(self.search_trace(trace, cursor)),
@@ -71,11 +74,15 @@ impl Kernel {
                 self.search_components(&filter, cursor, search::SEARCH_PAGE_LENGTH),
             ),
             Query::TargetStates { targets } => {
-                check_limit("target_count", targets.len(), MAX_TARGET_QUERY_LENGTH)
-                    .map_err(|message| RequestError::Invalid { message })?;
-                let find_state =
-                    |(component, incarnation)| self.find_target_state(component, incarnation);
-                Report::TargetStates(targets.into_iter().map(find_state).collect())
+                Report::TargetStates(self.look_up_components(targets, Self::find_target_state)?)
+            }
+            Query::HomeSearch { filter, cursor } => {
+                Report::HomeSearch(self.search_home(&filter, cursor))
+            }
+            Query::Summaries { components, filter } => {
+                let arguments =
+                    components.into_iter().map(|component| (component, &filter)).collect();
+                Report::Summaries(self.look_up_components(arguments, Self::find_summary)?)
             }
             Query::Component { component } => {
                 Report::Component(Box::new(self.describe_component(component)?))
@@ -110,6 +117,21 @@ impl Kernel {
                 Report::TransientHolders(self.list_transient_holders(owner, incarnation, cursor))
             }
         })
+    }
+
+    /// Calls `find` for each component that this shard hosts, with that component's argument.
+    fn look_up_components<A, T>(
+        &mut self,
+        arguments: Vec<(ComponentId, A)>,
+        find: fn(&mut Self, ComponentId, A) -> Option<T>,
+    ) -> Result<Vec<Lookup<T>>, RequestError> {
+        check_limit("component_count", arguments.len(), MAX_TARGET_QUERY_LENGTH)
+            .map_err(|message| RequestError::Invalid { message })?;
+        let look_up = |(component, argument)| match self.find_remote_host(component) {
+            Some(host) => Lookup::Moved(host),
+            None => find(self, component, argument).map_or(Lookup::Absent, Lookup::Found),
+        };
+        Ok(arguments.into_iter().map(look_up).collect())
     }
 
     pub(crate) fn require_component(
@@ -157,6 +179,7 @@ impl Kernel {
             parent: ancestry.map(|ancestry| ancestry.parent),
             ancestors: ancestry.map_or(Vec::new(), |ancestry| ancestry.ancestors.to_vec()),
             component: self.get_component_id(holder),
+            host: Some(self.shard),
             module: row.module,
             incarnation: row.incarnation,
             status,

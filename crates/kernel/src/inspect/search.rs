@@ -62,7 +62,11 @@ impl Kernel {
         if let Some(after) = after {
             range.skip_through(&ComponentKey(self.get_holder_id(after)).to_bytes());
         }
-        let mut page = ComponentPage { components: Vec::new(), cursor: Some(range.start) };
+        let mut page = ComponentPage {
+            components: Vec::new(),
+            moved_components: Vec::new(),
+            cursor: Some(range.start),
+        };
         while let Some(cursor) = page.cursor.take().filter(|_| page.components.is_empty()) {
             page = self.search_components(&filter, cursor, MAX_PAGE_LENGTH.min(limit as usize));
         }
@@ -96,8 +100,28 @@ impl Kernel {
         let summaries = rows.filter_map(|(holder, row)| self.summarize_component(holder, row));
         ComponentPage {
             components: summaries.filter(|summary| matches_summary(filter, summary)).collect(),
+            moved_components: Vec::new(),
             cursor: (!range.is_empty()).then_some(range.start),
         }
+    }
+
+    pub(super) fn search_home(
+        &mut self,
+        filter: &ComponentFilter,
+        cursor: Vec<u8>,
+    ) -> ComponentPage {
+        self.search_components(filter, cursor, SEARCH_PAGE_LENGTH)
+    }
+
+    pub(super) fn find_summary(
+        &mut self,
+        component: ComponentId,
+        filter: &ComponentFilter,
+    ) -> Option<ComponentSummary> {
+        let holder = self.require_component(component).ok()?;
+        let row =
+            Some(self.store.get_component(holder)).filter(|row| matches_row(filter, row))?.clone();
+        self.summarize_component(holder, row).filter(|summary| matches_summary(filter, summary))
     }
 
     /// Also returns the keys to read next.

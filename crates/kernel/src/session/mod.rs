@@ -25,7 +25,7 @@ use results::PendingReply;
 use rustc_hash::FxHashMap;
 use vatwork_abi::{LocalName, NameKind};
 use vatwork_types::{
-    ProcessId, SessionId, ShardId,
+    ComponentId, ProcessId, SessionId, ShardId,
     hashing::SeededHashMap,
     inspect::Query,
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
@@ -116,7 +116,10 @@ impl Kernel {
     pub(crate) fn serve_request(&mut self, context: RequestContext, request: ShardRequest) {
         let RequestContext { reply_to, principal, .. } = context;
         self.store.add_cost(REQUEST_COST_NS);
+        let remote_host =
+            request.get_component().and_then(|component| self.find_remote_host(component));
         let result = match request {
+            _ if let Some(shard) = remote_host => Err(RequestError::Moved { shard }),
             ShardRequest::OpenSession { key, idle_timeout_s, sheds_load, process, options } => {
                 let settings = SessionSettings { key, idle_timeout_s, sheds_load };
                 self.open_session(context, process, settings, options).map(Some)
@@ -128,7 +131,8 @@ impl Kernel {
                 .and_then(|()| self.inherit_keys(*inheritance))
                 .map(|()| Some(Response::Done)),
             ShardRequest::GetGeneration(_) => {
-                Ok(Some(Response::Generation(self.names.get_generation())))
+                let (generation, host) = (self.names.get_generation(), Some(self.shard));
+                Ok(Some(Response::Generation { generation, host }))
             }
             ShardRequest::Inspect(query) => check_query_permission(principal, &query)
                 .and_then(|()| self.answer_query(principal, query))
@@ -140,6 +144,11 @@ impl Kernel {
         if let Some(result) = result.transpose() {
             self.send_response(reply_to, result.unwrap_or_else(Response::Refused));
         }
+    }
+
+    /// Where to ask about `component`, unless this shard is its host.
+    pub(crate) fn find_remote_host(&self, component: ComponentId) -> Option<ShardId> {
+        Some(self.get_location(component)).filter(|host| *host != self.shard)
     }
 
     fn describe_session(&mut self, session: HolderId) -> Response {

@@ -200,6 +200,10 @@ impl Kernel {
             CommandId::Key(_) => u64::from_le_bytes(result.fingerprint),
             CommandId::Sequence(_) => 0,
         };
+        let awaited_promise = match result.state {
+            CommandState::Pending(subscription) => Some(subscription.promise),
+            _ => None,
+        };
         let final_response = match &result.state {
             CommandState::Pending(_) => None,
             CommandState::Done => Some(Response::Done),
@@ -234,7 +238,9 @@ impl Kernel {
             self.sessions.get_activity(session).pending_replies.insert(id, pending);
         }
         if final_response.is_none() || promise.is_some() {
-            self.send_response(reply_to, Response::Accepted { promise, fingerprint });
+            let callee = awaited_promise.and_then(|promise| self.store.get_promise(promise).callee);
+            let host = callee.and_then(|callee| self.find_remote_host(callee));
+            self.send_response(reply_to, Response::Accepted { promise, fingerprint, host });
         }
         if let Some(address) = evicted_address {
             self.send_response(address, Response::Refused(WAITER_REFUSAL));

@@ -7,7 +7,7 @@ use vatwork_kernel::{KernelConfig, SHARD_FORMAT};
 use vatwork_types::{
     ComponentId,
     format::FormatVersion,
-    inspect::{ComponentFilter, ComponentStatus, ExitFilter, Query, Report, TargetState},
+    inspect::{ComponentFilter, ComponentStatus, ExitFilter, Lookup, Query, Report, TargetState},
     request::{Response, ShardRequest},
     session::*,
 };
@@ -344,8 +344,11 @@ fn rollout_learns_the_traps_and_the_last_delivery_of_a_collected_target() {
         let Report::TargetStates(states) = &initial_report else {
             panic!("report={initial_report:?}")
         };
-        let [Some(state @ TargetState { incarnation: 2, is_live: false, start: Some(_), .. })] =
-            &states[..]
+        let [
+            Lookup::Found(
+                state @ TargetState { incarnation: 2, is_live: false, start: Some(_), .. },
+            ),
+        ] = &states[..]
         else {
             panic!("states={states:?}");
         };

@@ -1,18 +1,15 @@
 //! The requests of a rollout. `--timeout` applies to each, not to the whole command.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    ops::Range,
-};
+use std::{collections::HashMap, ops::Range};
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use vatwork_abi::Incarnation;
 use vatwork_client::{Error, Operator, generate_key};
 use vatwork_types::{
     ComponentId, RolloutId,
     control::{ControlRequest, ControlResponse},
-    inspect::{MAX_TARGET_QUERY_LENGTH, Query, Report, TargetState, UpgradeRecord},
+    inspect::{TargetState, UpgradeRecord},
     rollout::{
         MAX_BATCH_SIZE, MAX_ROLLOUT_TEXT_BYTES, PendingSearch, Rollout, RolloutPlan,
         RolloutRequest, RolloutResponse, Target, TargetOutcome, TargetStatus, Transition,
@@ -111,24 +108,7 @@ impl Cluster<'_> {
         self,
         incarnations: Vec<(ComponentId, Incarnation)>,
     ) -> Result<HashMap<ComponentId, TargetState>> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for element @ (component, _) in incarnations {
-            groups.entry(component.shard).or_default().push(element);
-        }
-        let queries = groups.into_iter().map(async |(shard, incarnations)| {
-            let mut states = Vec::new();
-            for page in incarnations.chunks(MAX_TARGET_QUERY_LENGTH) {
-                let report =
-                    self.operator.inspect(shard, Query::TargetStates { targets: page.to_vec() });
-                match self.connection.apply_timeout(report).await? {
-                    Report::TargetStates(page_states) => states.extend(page_states),
-                    report => return Err(Error::from_unexpected_response(report).into()),
-                }
-            }
-            anyhow::Ok(incarnations.into_iter().zip(states))
-        });
-        let states = try_join_all(queries).await?.into_iter().flatten();
-        Ok(states.filter_map(|((component, _), state)| Some((component, state?))).collect())
+        self.connection.apply_timeout(self.operator.get_target_states(&incarnations)).await
     }
 
     /// The states of `targets`, with the incarnations that their upgrades start.
