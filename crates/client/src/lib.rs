@@ -48,7 +48,8 @@ pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
 pub use operator::{
     ClusterSurvey, Deployment, DeploymentIdentity, DeploymentOutcome, EncodedArguments, Operator,
-    Placement, SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments, collect_pages,
+    Placement, SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments, TokenSummary,
+    collect_pages,
 };
 pub use pending::Pending;
 pub use pool::SessionPool;

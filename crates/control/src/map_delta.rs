@@ -35,6 +35,7 @@ pub(crate) enum MapChange {
     /// Only version 3 has written this. Its conversion drains the node.
     FencedShards(NodeId, Option<BTreeSet<ShardId>>),
     PendingRecovery(ShardId, Option<PendingRecovery>),
+    TokenExpiry(TokenId, Option<u64>),
 }
 
 impl MapChange {
@@ -69,6 +70,9 @@ impl MapChange {
                 set_entry(&mut map.history_numbers, shard, number)
             }
             Self::FencedShards(..) => {}
+            Self::TokenExpiry(token, time_us) => {
+                set_entry(&mut map.token_expiry_times, token, time_us)
+            }
             Self::PendingRecovery(shard, recovery) => {
                 set_entry(&mut map.pending_recoveries, shard, recovery)
             }
@@ -122,6 +126,11 @@ impl MapDelta {
                 &base.pending_recoveries,
                 &next.pending_recoveries,
                 MapChange::PendingRecovery,
+            ))
+            .chain(diff_entries(
+                &base.token_expiry_times,
+                &next.token_expiry_times,
+                MapChange::TokenExpiry,
             ))
             .collect();
         Self { base_version: base.version, changes }

@@ -147,6 +147,7 @@ pub fn encode_element_suffix(change: &MapChange) -> Vec<u8> {
         MapChange::HistoryNumber(shard, _) => (11, shard.0.into()),
         MapChange::FencedShards(node, _) => (12, node.0.into()),
         MapChange::PendingRecovery(shard, _) => (13, shard.0.into()),
+        MapChange::TokenExpiry(token, _) => (150, token.0),
     };
     [&[kind][..], &id.to_be_bytes()].concat()
 }

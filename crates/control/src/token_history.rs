@@ -86,14 +86,6 @@ impl TokenHistory {
     }
 }
 
-pub fn has_sessions(grant: &Grant) -> bool {
-    match grant {
-        Grant::Operator => true,
-        Grant::Roots(names) => !names.is_empty(),
-        Grant::Viewer | Grant::Backup => false,
-    }
-}
-
 /// The text is stored, and must equal that in the audit records of format version 1.
 pub fn describe_token(label: &str, grant: &Grant) -> String {
     format!("label={label:?} grant={grant:?}")
@@ -134,7 +126,7 @@ impl ArchivedTokens {
                 || self.0.iter().any(|history| history.client == client);
             let mut predecessors = self.0.iter().filter(|history| history.resembles(record));
             if !is_archived
-                && has_sessions(&record.grant)
+                && record.grant.has_sessions()
                 && let Some(predecessor) = predecessors.next()
             {
                 let message = format!(

@@ -184,7 +184,7 @@ impl Kernels {
             Output::FetchModule(module) => {
                 kernel.handle_module(self.now, module, self.engine.find_bytes(module))
             }
-            Output::RecordActions(_, batch) => kernel.handle_recorded_actions(batch.get_last_key()),
+            Output::RecordActions(batch) => kernel.handle_recorded_actions(batch.get_last_key()),
             Output::Frame { destination, payload, .. } => {
                 let payload = self.forger.edit_frame(payload);
                 self.deliver_frame(source, destination, payload)

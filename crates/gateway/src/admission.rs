@@ -95,6 +95,7 @@ pub(crate) fn admit_request(
     match &body {
         RequestBody::Control(
             ControlRequest::RecordActions(_)
+            | ControlRequest::RecordShardActions(_)
             | ControlRequest::RegisterFounder { .. }
             | ControlRequest::RemoveLostNodes(_)
             | ControlRequest::RemovePredecessor { .. },
@@ -104,7 +105,7 @@ pub(crate) fn admit_request(
         }
         _ if !caller.can_use_sessions() => {
             if !caller.get_principal_for(&body).is_operator {
-                let message = "the token's grant does not cover this request".into();
+                let message = caller.describe_refusal(&body);
                 return Err(RequestError::PermissionDenied { message });
             }
         }

@@ -5,12 +5,12 @@ use std::{collections::HashMap, sync::Arc};
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use tonic::Status;
 use vatwork_api::token::hash_token;
+use vatwork_client::get_unix_time_us;
 use vatwork_types::{
     ClientId, TokenId,
     backup::BackupRequest,
-    cluster_map::{ClusterMap, Grant},
+    cluster_map::{ClusterMap, Grant, ReleaseScope},
     control::ControlRequest,
-    inspect::Query,
     request::{Principal, RequestBody, RequestError, ShardRequest},
     rollout::RolloutRequest,
 };
@@ -25,6 +25,8 @@ pub struct Inspector(pub TokenId);
 pub(crate) struct Caller {
     pub principal: Principal,
     grant: Grant,
+    /// The Unix time in microseconds at which the token expires.
+    expiry_time_us: Option<u64>,
     /// Held while the node's status is computed for the token, which occupies the event loop.
     pub status_lock: tokio::sync::Mutex<()>,
     /// Makes requests on the token's behalf. Created on first use.
@@ -32,9 +34,22 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
-    fn new(token: TokenId, client: ClientId, grant: Grant) -> Self {
-        let principal = Principal { token, client, is_operator: grant == Grant::Operator };
-        Self { principal, grant, status_lock: Default::default(), local_client: Default::default() }
+    fn new(token: TokenId, client: ClientId, grant: Grant, expiry_time_us: Option<u64>) -> Self {
+        let principal = Principal { token, client, is_operator: grant.is_operator() };
+        Self {
+            principal,
+            grant,
+            expiry_time_us,
+            status_lock: Default::default(),
+            local_client: Default::default(),
+        }
+    }
+
+    pub fn check_expiry(&self) -> Result<(), Status> {
+        match self.expiry_time_us {
+            Some(time_us) if time_us <= get_unix_time_us() => Err(describe_expired_token()),
+            _ => Ok(()),
+        }
     }
 
     /// Whether the caller presented this node's recovery token.
@@ -43,28 +58,43 @@ impl Caller {
     }
 
     pub fn find_inspector(&self) -> Option<Inspector> {
-        matches!(self.grant, Grant::Operator | Grant::Viewer)
+        (self.grant.is_operator() || matches!(self.grant, Grant::Viewer | Grant::StateViewer))
             .then_some(Inspector(self.principal.token))
     }
 
-    /// A grant without roots is that of a monitoring token.
     pub fn can_use_sessions(&self) -> bool {
-        match &self.grant {
-            Grant::Operator => true,
-            Grant::Roots(names) => !names.is_empty(),
-            Grant::Viewer | Grant::Backup => false,
-        }
+        self.grant.has_sessions()
     }
 
-    /// A viewer, backup or recovery token acts as an operator in exactly the requests that it covers.
+    pub fn has_audited_calls(&self) -> bool {
+        self.grant == Grant::Operator
+    }
+
+    /// Says why `body` is refused for a token without sessions.
+    pub fn describe_refusal(&self, body: &RequestBody) -> String {
+        let advice = match &self.grant {
+            Grant::Viewer if is_inspection(body) => {
+                ": reading state needs `--viewer --read-state`".to_owned()
+            }
+            Grant::Release(ReleaseScope { labels, .. }) => format!(
+                ": a release token can only upload modules, and run the rollouts that select labels={labels:?}"
+            ),
+            _ => String::new(),
+        };
+        format!("the token's grant does not cover this request{advice}")
+    }
+
+    /// A viewer, release, backup or recovery token acts as an operator in exactly the requests that it covers.
     pub fn get_principal_for(&self, body: &RequestBody) -> Principal {
         let is_operator = match self.grant {
-            Grant::Operator => true,
+            Grant::Operator | Grant::UnauditedOperator => true,
             Grant::Roots(_) => {
                 self.is_key_holder()
                     && matches!(body, RequestBody::Control(request) if is_recovery(request))
             }
-            Grant::Viewer => is_inspection(body),
+            Grant::Viewer => is_inspection(body) && !reads_state(body),
+            Grant::StateViewer => is_inspection(body),
+            Grant::Release(_) => is_release(body),
             Grant::Backup => matches!(
                 body,
                 RequestBody::Backup(_, BackupRequest::Cut(..) | BackupRequest::ResumedCut(..))
@@ -86,7 +116,7 @@ impl Caller {
 
     pub fn check_name(&self, name: &str) -> Result<(), RequestError> {
         match &self.grant {
-            Grant::Operator => Ok(()),
+            grant if grant.is_operator() => Ok(()),
             Grant::Roots(names) if names.contains(name) => Ok(()),
             _ => Err(RequestError::PermissionDenied {
                 message: format!("the token does not grant name={:?}", format!("{name:.128}")),
@@ -111,9 +141,21 @@ fn is_recovery(request: &ControlRequest) -> bool {
     }
 }
 
+/// What a release token can request.
+fn is_release(body: &RequestBody) -> bool {
+    match body {
+        RequestBody::Control(ControlRequest::PutModule { .. }) => true,
+        RequestBody::Control(ControlRequest::Rollout(_)) => is_inspection(body),
+        _ => false,
+    }
+}
+
+fn reads_state(body: &RequestBody) -> bool {
+    matches!(body, RequestBody::Shard(_, ShardRequest::Inspect(query)) if query.reads_state())
+}
+
 fn is_inspection(body: &RequestBody) -> bool {
     match body {
-        RequestBody::Shard(_, ShardRequest::Inspect(Query::DeadLetter { .. })) => false,
         RequestBody::Shard(_, ShardRequest::Inspect(_) | ShardRequest::GetGeneration(_))
         | RequestBody::Control(
             ControlRequest::GetClusterMap
@@ -144,7 +186,13 @@ impl CallerTable {
             let caller = caller
                 .filter(|caller| caller.principal.token == token && caller.grant == record.grant)
                 .unwrap_or_else(|| {
-                    Arc::new(Caller::new(token, map.get_client_id(token), record.grant.clone()))
+                    let expiry_time_us = map.token_expiry_times.get(&token).copied();
+                    Arc::new(Caller::new(
+                        token,
+                        map.get_client_id(token),
+                        record.grant.clone(),
+                        expiry_time_us,
+                    ))
                 });
             (record.secret_hash, caller)
         });
@@ -155,7 +203,7 @@ impl CallerTable {
 
     pub fn add_recovery_token(&mut self, text: &str) {
         let caller =
-            Caller::new(TokenId::NODE, ClientId::default(), Grant::Roots(Default::default()));
+            Caller::new(TokenId::NODE, ClientId::default(), Grant::Roots(Default::default()), None);
         self.0.insert(hash_token(text), Arc::new(caller));
     }
 
@@ -167,10 +215,15 @@ impl CallerTable {
             .ok_or_else(|| {
                 Status::unauthenticated("expected header Authorization: Bearer TOKEN")
             })?;
-        self.0.get(&hash_token(token)).cloned().ok_or_else(describe_invalid_token)
+        let caller = self.0.get(&hash_token(token)).ok_or_else(describe_invalid_token)?;
+        caller.check_expiry().map(|()| caller.clone())
     }
 }
 
 pub(crate) fn describe_invalid_token() -> Status {
-    Status::unauthenticated("the token is unknown or revoked")
+    Status::unauthenticated("the token is unknown or revoked, or has expired")
+}
+
+pub(crate) fn describe_expired_token() -> Status {
+    Status::unauthenticated("the token has expired")
 }

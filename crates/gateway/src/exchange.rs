@@ -18,7 +18,7 @@ use vatwork_api::{ClientFrame, MAX_FRAME_REQUEST_COUNT, ServerFrame};
 use vatwork_client::Error;
 use vatwork_types::{
     overload::Cause,
-    request::{ReplyAddress, Request, RequestBody, RequestError, Response},
+    request::{ReplyAddress, Request, RequestBody, RequestError, Response, ShardRequest},
 };
 
 use crate::{
@@ -102,7 +102,7 @@ impl FrameReader {
         let preparation_bytes = Arc::new(Semaphore::new(MAX_PREPARATION_BYTES));
         while let Some(frame) = frames.next().await {
             while preparations.try_join_next().is_some() {}
-            match frame {
+            match self.caller.check_expiry().and(frame) {
                 Ok(frame) if frame.requests.is_empty() => self.update_outbox(Outbox::request_frame),
                 Ok(frame) => self.handle_frame(frame, &mut preparations, &preparation_bytes).await,
                 Err(status) => return self.update_outbox(|outbox| outbox.close(status)),
@@ -236,7 +236,10 @@ impl FrameReader {
         ReplyAddress { node: self.gateway.0.node, connection_id: self.connection_id, request_id }
     }
 
-    fn build_request(&self, request_id: u64, body: RequestBody) -> Request {
+    fn build_request(&self, request_id: u64, mut body: RequestBody) -> Request {
+        if let RequestBody::Shard(_, ShardRequest::Session { options, .. }) = &mut body {
+            options.is_audited = self.caller.has_audited_calls();
+        }
         Request {
             reply_to: self.get_reply_address(request_id),
             principal: self.caller.get_principal_for(&body),

@@ -17,7 +17,7 @@ use vatwork_types::{
 
 use crate::{
     Backend,
-    authentication::{Caller, CallerTable, describe_invalid_token},
+    authentication::{Caller, CallerTable, describe_expired_token, describe_invalid_token},
     budget::Holder,
     isolation::Isolation,
     limits::MemoryBudgets,
@@ -107,6 +107,7 @@ impl Gateway {
 
     /// Replaces the valid tokens and the topology, and ends the streams of revoked tokens.
     pub fn set_cluster_map(&self, map: Arc<ClusterMap>) {
+        self.close_expired_streams();
         let mut tables = self.0.tables.lock();
         tables.callers.update_tokens(&map);
         let has_new_nodes = tables.map.as_ref().is_some_and(|old_map| old_map.nodes != map.nodes);
@@ -121,6 +122,20 @@ impl Gateway {
             }
         }
         tables.map = Some(map);
+    }
+
+    /// A stream that sends a frame is checked then. This ends those that only wait.
+    pub(crate) fn close_expired_streams(&self) {
+        let Tables { map: Some(map), outboxes, .. } = &mut *self.0.tables.lock() else { return };
+        if map.token_expiry_times.is_empty() {
+            return;
+        }
+        let unix_time_us = vatwork_client::get_unix_time_us();
+        for outbox in outboxes.values_mut() {
+            if map.has_token_expired(outbox.token, unix_time_us) {
+                outbox.close(describe_expired_token());
+            }
+        }
     }
 
     /// Lets whoever presents `text` create tokens, and nothing else.

@@ -93,6 +93,7 @@ impl Gateway {
             loop {
                 sleep(EXPIRY_CHECK_INTERVAL).await;
                 self.0.budgets.responses.evict_expired_leases(TRANSFER_TIMEOUT);
+                self.close_expired_streams();
             }
         };
         let (isolation_task, tick_task) = (self.watch_isolation(), self.0.stalls.run_ticks());

@@ -9,7 +9,7 @@ use vatwork_storage::LogStore;
 use vatwork_types::{
     ClientId, MonotonicTime, NodeId, Now, ShardId, TokenId,
     abi::ModuleHash,
-    control::{ActionBatch, ControlRequest, ControlResponse},
+    control::{ActionBatch, ControlRequest, ControlResponse, ShardActions},
     module_chunks::{get_next_chunk_index, is_last_chunk},
     request::{Principal, ReplyAddress, Request, RequestBody, RequestError, Response},
 };
@@ -61,7 +61,7 @@ impl ControlClient {
         let (last_request_id, stored_actions) = (boot_id.rotate_left(32), StoredActions::open(log));
         let mut client = Self { node, last_request_id, requests: BTreeMap::new(), stored_actions };
         for (token, batch) in client.stored_actions.list_actions() {
-            client.send_actions(None, token, batch);
+            client.send_actions(token, batch);
         }
         client
     }
@@ -79,13 +79,13 @@ impl ControlClient {
         self.add_request(request, HOST_PRINCIPAL, None);
     }
 
-    pub fn record_admin_actions(&mut self, shard: ShardId, token: TokenId, batch: ActionBatch) {
-        self.send_actions(Some(shard), token, batch);
+    pub fn record_shard_actions(&mut self, shard: ShardId, batch: ShardActions) {
+        self.add_request(ControlRequest::RecordShardActions(batch), HOST_PRINCIPAL, Some(shard));
     }
 
-    fn send_actions(&mut self, shard: Option<ShardId>, token: TokenId, batch: ActionBatch) {
+    fn send_actions(&mut self, token: TokenId, batch: ActionBatch) {
         let principal = Principal { token, ..HOST_PRINCIPAL };
-        self.add_request(ControlRequest::RecordActions(batch), principal, shard);
+        self.add_request(ControlRequest::RecordActions(batch), principal, None);
     }
 
     pub fn cancel_requests(&mut self, shard: ShardId) {
@@ -96,7 +96,7 @@ impl ControlClient {
     pub fn record_action(&mut self, now: Now, token: TokenId, action: String) {
         let batch = ActionBatch::from_repeatable_action(action, now.unix_us);
         if self.stored_actions.insert_action((token, batch.clone())) {
-            self.send_actions(None, token, batch);
+            self.send_actions(token, batch);
         }
     }
 
@@ -146,7 +146,7 @@ impl ControlClient {
         };
         let module = match pending.request {
             ControlRequest::GetModule { module, .. } => module,
-            ControlRequest::RecordActions(batch) => {
+            ControlRequest::RecordShardActions(batch) => {
                 let key = batch.get_last_key().to_owned();
                 return Some(ControlResult::Kernel(shard, ControlAnswer::ActionRecorded { key }));
             }

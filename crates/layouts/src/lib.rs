@@ -16,6 +16,7 @@
 //! | `hidden_types`, `stored_keys` | The checks of the types that a module without layouts hides. |
 //! | [`sample`] | The stored records that a check has read. |
 //! | `values` | The parts of a decoded record. |
+//! | [`json`] | The JSON form of a body. |
 
 pub mod comparison;
 pub mod compatibility;
@@ -24,6 +25,7 @@ pub mod description;
 mod hidden_promises;
 mod hidden_types;
 mod inference;
+pub mod json;
 mod kept_fields;
 mod members;
 mod paths;

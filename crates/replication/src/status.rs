@@ -62,7 +62,11 @@ pub enum OverrideError {
     UnsyncedLog,
 }
 
+/// `nodes` is empty from the last answer until the replica acts on it, which can mean asking them all again.
 fn format_nodes(nodes: &BTreeSet<NodeId>) -> String {
+    if nodes.is_empty() {
+        return "its peers".to_owned();
+    }
     nodes.iter().map(|node| format!("node {node}")).collect::<Vec<_>>().join(", ")
 }
 
@@ -109,5 +113,18 @@ impl fmt::Display for WaitReason {
                 format_nodes(nodes)
             ),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wait_without_missing_nodes_is_a_complete_sentence() {
+        assert_eq!(
+            WaitReason::RecoveryAnswers { nodes: BTreeSet::new() }.to_string(),
+            "waiting for the log position of its peers, to rule out a rolled-back disk"
+        );
     }
 }

@@ -235,7 +235,7 @@ impl TestCluster {
                 Output::Frame { destination, payload, .. } => {
                     self.frames.push(Frame { link: (shard.id, destination), payload });
                 }
-                Output::RecordActions(_, batch) => {
+                Output::RecordActions(batch) => {
                     shard.kernel.handle_recorded_actions(batch.get_last_key())
                 }
                 Output::FetchModule(module) => {

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientId, NodeId, ShardId, TokenId, format::ClusterFormat, recovery::PendingRecovery};
+use crate::{
+    ClientId, NodeId, ShardId, TokenId, format::ClusterFormat, recovery::PendingRecovery,
+    request::RequestError,
+};
 
 /// Added to the map's version by a forced recovery of the control group. It exceeds all other steps
 /// that the remaining nodes have missed.
@@ -45,15 +48,22 @@ pub struct ClusterMap {
     pub history_numbers: BTreeMap<ShardId, u64>,
     #[serde(default)]
     pub pending_recoveries: BTreeMap<ShardId, PendingRecovery>,
+    /// The Unix time in microseconds from which each node refuses a token, if it expires.
+    #[serde(default)]
+    pub token_expiry_times: BTreeMap<TokenId, u64>,
 }
 
 impl ClusterMap {
     /// Whether the costly requests of `token` are paced, because its grant must not let it disturb
     /// other clients. An operator can suspend any component anyway.
     pub fn is_rate_limited(&self, token: TokenId) -> bool {
-        self.tokens
-            .get(&token)
-            .is_some_and(|record| matches!(record.grant, Grant::Viewer | Grant::Backup))
+        self.tokens.get(&token).is_some_and(|record| {
+            !record.grant.is_operator() && !matches!(record.grant, Grant::Roots(_))
+        })
+    }
+
+    pub fn has_token_expired(&self, token: TokenId, unix_time_us: u64) -> bool {
+        self.token_expiry_times.get(&token).is_some_and(|&time_us| time_us <= unix_time_us)
     }
 
     /// The client of a valid `token`. It never changes.
@@ -194,4 +204,54 @@ pub enum Grant {
     Viewer,
     /// Taking backups.
     Backup,
+    /// Like `Viewer`, and reading components' records and the arguments of their messages.
+    StateViewer,
+    /// Uploading modules, and the rollouts within a scope.
+    Release(ReleaseScope),
+    /// Like `Operator`, but the audit log omits its calls to components.
+    UnauditedOperator,
+}
+
+impl Grant {
+    pub fn is_operator(&self) -> bool {
+        matches!(self, Self::Operator | Self::UnauditedOperator)
+    }
+
+    /// A grant without roots is that of a monitoring token.
+    pub fn has_sessions(&self) -> bool {
+        self.is_operator() || matches!(self, Self::Roots(names) if !names.is_empty())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReleaseScope {
+    /// A rollout must select components by all of these.
+    pub labels: BTreeMap<String, String>,
+    /// The module tags that a rollout may move.
+    #[serde(default)]
+    pub tags: BTreeSet<String>,
+}
+
+impl ReleaseScope {
+    /// Checks a rollout that selects the components with all `labels`, and moves `tag`. A reference among its
+    /// arguments would give the new module authority that the token lacks.
+    pub fn check_rollout(
+        &self,
+        labels: &BTreeSet<(String, String)>,
+        tag: Option<&str>,
+        has_references: bool,
+    ) -> Result<(), RequestError> {
+        let missing_label = self.labels.clone().into_iter().find(|label| !labels.contains(label));
+        let message = if let Some((key, value)) = missing_label {
+            format!("this release token covers only rollouts that select the label {key}={value}")
+        } else if let Some(tag) = tag.filter(|tag| !self.tags.contains(*tag)) {
+            format!("this release token does not grant tag={tag:?}; see `token create --tag`")
+        } else if has_references {
+            "a release token cannot pass a reference in a rollout's arguments".to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(RequestError::PermissionDenied { message })
+    }
 }

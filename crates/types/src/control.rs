@@ -12,6 +12,7 @@ use crate::{
     recovery::{NodeRemoval, RecoveryPlan, RecoveryTicket},
     request::{Principal, RequestError, Response},
     rollout::{RolloutRequest, RolloutResponse},
+    state_machine::AdminRecord,
 };
 
 /// Whose sessions, idempotency keys and quota a new token gets.
@@ -70,8 +71,11 @@ pub enum ControlRequest {
         record: TokenRecord,
         #[serde(default)]
         client: ClientChoice,
+        /// The token expires this long after its creation, by the control leader's clock.
+        #[serde(default)]
+        lifetime_ms: Option<u64>,
     },
-    /// A `Conflict` if `token` is the last operator token.
+    /// A `Conflict` if `token` is the last operator token that does not expire.
     RevokeToken {
         token: TokenId,
     },
@@ -175,6 +179,8 @@ pub enum ControlRequest {
     /// Lets a waiting node join a cluster of one node, and revokes every token in the same commit. A
     /// `Conflict` if no node waits. Does nothing in a larger cluster, which nodes join by themselves.
     AdmitSecondNode,
+    /// Only nodes send this. Like `RecordActions`, but each record names its own token.
+    RecordShardActions(ShardActions),
 }
 
 /// A part of the cluster map that a later request can change back, or whose change can be refused
@@ -281,6 +287,11 @@ pub struct AuditRecord {
     pub action: String,
 }
 
+impl AuditRecord {
+    /// Precedes the application data that ends an `action`.
+    pub const ARGUMENTS_PREFIX: &str = " arguments=";
+}
+
 /// Pairs of a key and an action for the audit log, oldest first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ActionBatch(pub Vec<(String, String)>);
@@ -293,8 +304,14 @@ impl ActionBatch {
     pub fn from_repeatable_action(action: String, unix_time_us: u64) -> Self {
         Self(vec![(format!("{action} minute={}", unix_time_us / 60_000_000), action)])
     }
+}
 
+/// At most [`ActionBatch::MAX_LENGTH`] records of one shard for the audit log, oldest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardActions(pub Vec<AdminRecord>);
+
+impl ShardActions {
     pub fn get_last_key(&self) -> &str {
-        self.0.last().map_or("", |(key, _)| key)
+        self.0.last().map_or("", |record| &record.key)
     }
 }

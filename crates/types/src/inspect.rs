@@ -32,7 +32,6 @@ pub enum Query {
         after: Option<u64>,
         limit: u32,
     },
-    /// Unlike the other reports, this one has application data, so a viewer token cannot ask for it.
     DeadLetter {
         component: ComponentId,
         sequence: u64,
@@ -140,6 +139,13 @@ pub enum Lookup<T> {
     Absent,
     /// This shard must answer instead.
     Moved(ShardId),
+}
+
+impl Query {
+    /// Whether the report has application data, for which a viewer needs a separate grant.
+    pub fn reads_state(&self) -> bool {
+        matches!(self, Self::DeadLetter { .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -109,6 +109,8 @@ pub struct RequestOptions {
     pub submission_time_us: u64,
     /// For a `TakeOver`, or a `KeepAlive` with a `process`: see [`OpenOptions::has_automatic_cleanup`].
     pub has_automatic_cleanup: bool,
+    /// A message to a component is recorded in the audit log. Only the gateway sets this.
+    pub is_audited: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -88,10 +88,10 @@ pub enum Output {
     /// Asks the host to fetch a module from the registry. The host retries until it has an answer.
     FetchModule(ModuleHash),
     /// Asks the host to add records to the audit log. The host retries until it has an answer.
-    RecordActions(TokenId, crate::control::ActionBatch),
+    RecordActions(crate::control::ShardActions),
 }
 
-/// A session's request to an `Admin`.
+/// A request that a shard reports to the audit log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdminRecord {
     pub token: TokenId,

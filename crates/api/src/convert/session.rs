@@ -87,6 +87,7 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             reads_ended_keys: false,
             cancels_watch: false,
             request_age_us: 0,
+            is_audited: false,
             chain_start: request.chain_start,
             fingerprint: request.fingerprint,
             has_automatic_cleanup: request.has_automatic_cleanup,

@@ -15,20 +15,16 @@
 mod parse;
 mod render;
 
-use base64::engine::general_purpose::STANDARD as BASE64;
 pub use parse::parse_json;
-pub use render::{JsonBody, JsonReason, JsonRejection};
+pub use render::{JsonReason, JsonRejection};
 use vatwork_abi::limits::MAX_BODY_BYTES;
+pub use vatwork_layouts::json::JsonBody;
+use vatwork_layouts::json::{BASE64, BYTES_MARKER, FLOAT_MARKER, MAP_MARKER, REFERENCE_MARKER};
 
 /// Largest JSON document. It is large enough for the base64 form of the largest body.
 pub const MAX_JSON_BYTES: usize = 2 * MAX_BODY_BYTES;
 
-const REFERENCE_MARKER: &str = "$ref";
-const BYTES_MARKER: &str = "$bytes";
-const FLOAT_MARKER: &str = "$float";
-const MAP_MARKER: &str = "$map";
-
-/// A document or body that has no counterpart in the other format.
+/// A document that has no CBOR form.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TranscodeError {
     #[error("invalid JSON: {0}")]
@@ -36,8 +32,6 @@ pub enum TranscodeError {
     /// Refused here, because a component built with an older SDK would keep the last value.
     #[error("duplicate key `{}`", .path.strip_prefix('.').unwrap_or(.path))]
     DuplicateKey { path: String },
-    #[error("invalid CBOR body: {0}")]
-    InvalidBody(String),
     #[error("message is too large: {parameter}={value} exceeds limit={limit}")]
     TooLarge { parameter: &'static str, value: usize, limit: usize },
 }

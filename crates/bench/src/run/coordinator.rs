@@ -16,6 +16,7 @@ use crate::{
     run::{
         faults::inject_faults,
         forgery::probe_forged_names,
+        load_token::LoadToken,
         ramp::{RampResult, StepFigures},
         remote_generators::RemoteGenerators,
         spare_shards::choose_spare_shards,
@@ -45,7 +46,7 @@ impl<W: Workload> Coordinator<'_, W> {
     pub async fn run_phases(
         &self,
         mut history: History,
-        listener: Option<TcpListener>,
+        listener: Option<(TcpListener, &LoadToken)>,
         plot_file: Option<File>,
     ) -> Result<Report> {
         let Self { ref workload, ref environment, thread_count, .. } = *self;

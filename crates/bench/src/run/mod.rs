@@ -3,6 +3,7 @@
 mod coordinator;
 pub mod faults;
 mod forgery;
+mod load_token;
 pub mod progress;
 pub mod ramp;
 mod remote_generators;
@@ -22,8 +23,13 @@ use vatwork_client::ClientConfig;
 use crate::{
     FaultKind, Interface, Report, RunOptions,
     run::{
-        coordinator::Coordinator, progress::Progress, remote_generators::join_run,
-        spare_shards::MIN_NODE_COUNT, target::LocalTarget, worker_pool::block_on,
+        coordinator::Coordinator,
+        load_token::{LoadToken, derive_load_config},
+        progress::Progress,
+        remote_generators::join_run,
+        spare_shards::MIN_NODE_COUNT,
+        target::LocalTarget,
+        worker_pool::block_on,
     },
     workload::{
         Clock, LoadOptions, SessionPlacement, Workload, context::Environment, recorder::History,
@@ -121,6 +127,8 @@ async fn run_in_directory<W: Workload>(
         return join_run(workload, config, address, history, progress).await.map(|()| None);
     }
 
+    let load_token = LoadToken::create(config, &progress).await?;
+    let config = derive_load_config(&load_token.operator_config, load_token.nonce);
     let thread_count = choose_thread_count(&options.load, options.generator_count);
     let worker_count = thread_count * options.generator_count;
     let environment =
@@ -129,10 +137,14 @@ async fn run_in_directory<W: Workload>(
     let fault_options = &options.fault_options;
     let coordinator =
         Coordinator { workload, environment, thread_count, target, fault_options, directory };
-    tokio::select! {
+    let result = tokio::select! {
         error = wait_for_crash(target) => Err(error),
-        report = coordinator.run_phases(history, listener, plot_file) => report.map(Some),
+        report = coordinator.run_phases(history, listener.zip(Some(&load_token)), plot_file) => report.map(Some),
+    };
+    if target.is_none() {
+        load_token.revoke().await;
     }
+    result
 }
 
 async fn wait_for_crash(target: Option<&LocalTarget>) -> Error {

@@ -29,13 +29,14 @@ use tokio::{
 };
 use vatwork_client::ClientConfig;
 
+use super::load_token::{LoadToken, derive_load_config};
 use crate::{
     generator::{LoadCommand, LoadState, Measurement, Schedule},
     run::{progress::Progress, worker_pool::WorkerPool},
     workload::{Clock, Context, LoadOptions, Workload, context::Environment, recorder::History},
 };
 
-const PROTOCOL_VERSION: u32 = 1;
+const PROTOCOL_VERSION: u32 = 2;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: u32 = 256;
@@ -60,6 +61,7 @@ impl Hello {
 struct Assignment {
     options: LoadOptions,
     deployment_json: String,
+    token_nonce: Option<u128>,
     worker_indexes: std::ops::Range<u32>,
     worker_count: u32,
 }
@@ -118,7 +120,7 @@ pub(crate) struct RemoteGenerators(Vec<Connection>);
 impl RemoteGenerators {
     /// Assigns `thread_count` workers to each process that joins, until every worker has a process.
     pub async fn accept<W: Workload>(
-        listener: TcpListener,
+        (listener, load_token): (TcpListener, &LoadToken),
         workload: &W,
         deployment: &W::Deployment,
         context: &Context,
@@ -135,7 +137,7 @@ impl RemoteGenerators {
             })??;
             let mut connection = Connection::new(stream, address.to_string())?;
             if let Err(error) =
-                connection.verify_hello(&Hello::new(workload, &context.config)).await
+                connection.verify_hello(&Hello::new(workload, &load_token.operator_config)).await
             {
                 context.report_progress(format!("Refused address={address}: {error}"));
                 continue;
@@ -143,6 +145,7 @@ impl RemoteGenerators {
             let first_index = (connections.len() as u32 + 1) * thread_count;
             let assignment = Assignment {
                 options: LoadOptions::clone(&context.options),
+                token_nonce: load_token.nonce,
                 deployment_json: serde_json::to_string(deployment)?,
                 worker_indexes: first_index..first_index + thread_count,
                 worker_count: context.worker_count,
@@ -220,13 +223,14 @@ pub(crate) async fn join_run<W: Workload>(
     let mut connection = connect_to_coordinator(address).await?;
     connection.send_message(&Hello::new(&*workload, &config)).await?;
     let reply: Result<Assignment, String> = connection.receive_message().await?;
-    let Assignment { options, deployment_json, worker_indexes, worker_count } =
+    let Assignment { options, deployment_json, token_nonce, worker_indexes, worker_count } =
         reply.map_err(|reason| anyhow!("the coordinator refused this generator: {reason:?}"))?;
     let origin = Instant::now();
     connection.send_message(&()).await?;
     let clock = Clock::new(origin, connection.receive_message().await?);
 
     let deployment = Arc::new(serde_json::from_str(&deployment_json)?);
+    let config = derive_load_config(&config, token_nonce);
     let environment =
         Environment { config, options: options.into(), clock, progress, worker_count };
     let mut pool =

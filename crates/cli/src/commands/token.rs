@@ -1,6 +1,7 @@
 //! `vatwork token`
 
 use std::{
+    collections::BTreeMap,
     path::PathBuf,
     time::{Duration, Instant},
 };
@@ -8,12 +9,12 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use serde_json::json;
-use vatwork_api::token::{REVOKED_TOKEN_MESSAGE, hash_token};
-use vatwork_client::{Client, ClientConfig, Error, Operator};
+use vatwork_api::token::{REVOKED_TOKEN_MESSAGE, generate_token, hash_token};
+use vatwork_client::{Client, ClientConfig, Error, Operator, TokenSummary};
 use vatwork_node::{NodeConfig, NodeSettings, load_recovery_token};
 use vatwork_types::{
     TokenId,
-    cluster_map::{ClusterMap, Grant},
+    cluster_map::{ClusterMap, Grant, ReleaseScope},
     control::ClientChoice,
     recovery::{LEASE_WAIT_DURATION, LeaseQuorums},
     request::RequestError,
@@ -21,7 +22,8 @@ use vatwork_types::{
 
 use crate::{
     connection::ConnectionOptions,
-    output::{OutputOptions, format_list},
+    input::parse_label,
+    output::{OutputOptions, format_list, format_time},
 };
 
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -66,6 +68,9 @@ struct NewTokenArguments {
     /// Share nothing with earlier tokens that have the same label and grant
     #[arg(long, conflicts_with = "replaces")]
     new_client: bool,
+    /// Refuse the token after this time, such as 1h or 90d, and end its streams and sessions
+    #[arg(long, value_name = "DURATION")]
+    expires: Option<humantime::Duration>,
     /// Also write a new client configuration that uses the token
     #[arg(long, value_name = "FILE")]
     write_config: Option<PathBuf>,
@@ -77,6 +82,8 @@ struct NewTokenArguments {
 pub struct CreateArguments {
     #[command(flatten)]
     grant: GrantArguments,
+    #[command(flatten)]
+    scope: ScopeArguments,
     #[command(flatten)]
     token: NewTokenArguments,
     #[command(flatten)]
@@ -113,16 +120,53 @@ struct GrantArguments {
     /// Grant only health checks and metrics
     #[arg(long)]
     monitoring: bool,
+    /// Grant uploading modules, and the rollouts of the components that have each --label
+    #[arg(long, requires = "labels")]
+    release: bool,
+}
+
+/// Each of these modifies one grant.
+#[derive(clap::Args)]
+struct ScopeArguments {
+    /// With --release: a label that the components must have; may be repeated
+    #[arg(long = "label", id = "labels", value_name = "KEY=VALUE", value_parser = parse_label)]
+    labels: Vec<(String, String)>,
+    /// With --release: a module tag that its rollouts may move; may be repeated
+    #[arg(long = "tag", value_name = "NAME")]
+    tags: Vec<String>,
+    /// With --viewer: also grant `state`, and the arguments of messages
+    #[arg(long)]
+    read_state: bool,
+    /// With --operator: leave the token's calls to components out of the audit log
+    #[arg(long)]
+    unaudited_calls: bool,
 }
 
 impl GrantArguments {
-    fn to_grant(&self) -> Grant {
-        match self {
+    fn to_grant(&self, scope: ScopeArguments) -> Result<Grant> {
+        let ScopeArguments { labels, tags, read_state, unaudited_calls } = scope;
+        ensure!(
+            labels.len() + tags.len() == 0 || self.release,
+            "--label and --tag require --release"
+        );
+        ensure!(!read_state || self.viewer, "--read-state requires --viewer");
+        ensure!(!unaudited_calls || self.operator, "--unaudited-calls requires --operator");
+        Ok(match self {
+            Self { release: true, .. } => {
+                let scope = BTreeMap::from_iter(labels.iter().cloned());
+                ensure!(
+                    scope.len() == labels.len(),
+                    "--label repeats a key; a component has one value for each"
+                );
+                Grant::Release(ReleaseScope { labels: scope, tags: tags.into_iter().collect() })
+            }
+            _ if read_state => Grant::StateViewer,
+            _ if unaudited_calls => Grant::UnauditedOperator,
             Self { operator: true, .. } => Grant::Operator,
             Self { viewer: true, .. } => Grant::Viewer,
             Self { backup: true, .. } => Grant::Backup,
             Self { roots, .. } => Grant::Roots(roots.iter().cloned().collect()),
-        }
+        })
     }
 }
 
@@ -195,15 +239,18 @@ async fn wait_for_revocation(operator: &Operator, map: &ClusterMap) {
     }
 }
 
-fn create_token(CreateArguments { grant, token, connection }: CreateArguments) -> Result<()> {
+fn create_token(
+    CreateArguments { grant, scope, token, connection }: CreateArguments,
+) -> Result<()> {
+    let (roots, grant) = (&grant.roots, grant.to_grant(scope)?);
     let config = connection.load_config()?;
     connection.run_command(async |operator| {
-        for root in &grant.roots {
+        for root in roots {
             if let Err(Error::Refused(error)) = operator.get_client().resolve_name(root).await {
                 eprintln!("warning: {error}");
             }
         }
-        issue_token(operator, &config, grant.to_grant(), token).await
+        issue_token(operator, &config, grant, token).await
     })
 }
 
@@ -236,7 +283,7 @@ async fn issue_token(
     operator: &Operator,
     config: &ClientConfig,
     grant: Grant,
-    NewTokenArguments { label, replaces, new_client, write_config, output }: NewTokenArguments,
+    NewTokenArguments { label, replaces, new_client, expires, write_config, output }: NewTokenArguments,
 ) -> Result<()> {
     if let Some(path) = &write_config {
         ensure!(!path.exists(), "--write-config={path:?} already exists");
@@ -246,9 +293,12 @@ async fn issue_token(
         None if new_client => ClientChoice::New,
         None => ClientChoice::Automatic,
     };
-    let token = operator.create_token_for(client, &label, grant).await?;
+    let token = generate_token(&label, grant);
+    operator.register_token(&token, client, expires.map(Into::into)).await?;
     let config = ClientConfig { token: token.text.clone(), ..config.clone() };
-    wait_for_propagation(&config).await;
+    // A token that has expired meanwhile is refused for ever.
+    let timeout = expires.map_or(PROPAGATION_TIMEOUT, Into::into);
+    let _ = tokio::time::timeout(timeout, wait_for_propagation(&config)).await;
     let report = json!({"id": token.id, "label": label, "token": token.text});
     output.print_summary(&report, &token.text)?;
     write_config.map_or(Ok(()), |path| config.save(&path)).context("the token was created")
@@ -269,22 +319,33 @@ pub async fn wait_for_propagation(config: &ClientConfig) {
 
 fn list_tokens(CommonArguments { output, connection }: CommonArguments) -> Result<()> {
     connection.run_command(async |operator| {
-        let tokens = operator.get_committed_cluster_map().await?.tokens;
-        let rows = tokens
-            .iter()
-            .map(|(id, record)| json!({"id": id, "label": record.label, "grant": record.grant}));
-        output.print_report(&rows.collect::<Vec<_>>(), |text| {
-            text.add_header(&["ID", "LABEL", "GRANT"]);
-            for (id, record) in &tokens {
-                let grant = match &record.grant {
-                    Grant::Operator => "operator".to_owned(),
-                    Grant::Viewer => "viewer".to_owned(),
-                    Grant::Backup => "backup".to_owned(),
-                    Grant::Roots(names) if names.is_empty() => "monitoring".to_owned(),
-                    Grant::Roots(names) => format!("roots: {}", format_list(names)),
-                };
-                text.add_row(&[id, &record.label, &grant]);
+        let tokens = operator.list_tokens().await?;
+        output.print_report(&tokens, |text| {
+            text.add_header(&["ID", "LABEL", "GRANT", "EXPIRES"]);
+            for TokenSummary { id, label, grant, expiry_unix_time_us } in &tokens {
+                let expiry = expiry_unix_time_us
+                    .map_or("never".into(), |time| format_time(time).to_string());
+                text.add_row(&[id, label, &describe_grant(grant), &expiry]);
             }
         })
     })
+}
+
+fn describe_grant(grant: &Grant) -> String {
+    match grant {
+        Grant::Operator => "operator".to_owned(),
+        Grant::UnauditedOperator => "operator, calls not audited".to_owned(),
+        Grant::Viewer => "viewer".to_owned(),
+        Grant::StateViewer => "viewer, reads state".to_owned(),
+        Grant::Backup => "backup".to_owned(),
+        Grant::Release(ReleaseScope { labels, tags }) => {
+            let labels = labels.iter().map(|(key, value)| format!("{key}={value}"));
+            format!(
+                "release: {}",
+                format_list(labels.chain(tags.iter().map(|tag| format!("tag {tag}"))))
+            )
+        }
+        Grant::Roots(names) if names.is_empty() => "monitoring".to_owned(),
+        Grant::Roots(names) => format!("roots: {}", format_list(names)),
+    }
 }

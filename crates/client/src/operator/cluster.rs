@@ -1,13 +1,13 @@
 //! Requests to the control group and to single nodes.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use vatwork_abi::{ModuleHash, limits::MAX_MODULE_BYTES};
 use vatwork_api::token::{NewToken, generate_token};
 use vatwork_types::{
     ComponentId, NodeId, TokenId,
-    cluster_map::Grant,
+    cluster_map::{Grant, TokenRecord},
     control::{AuditRecord, ClientChoice, ControlRequest, ControlResponse},
     hash_module,
     status::NodeStatus,
@@ -15,6 +15,15 @@ use vatwork_types::{
 
 use super::{Operator, PAGE_LIMIT};
 use crate::{Error, Result, error::check_limit};
+
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct TokenSummary {
+    pub id: TokenId,
+    pub label: String,
+    pub grant: Grant,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expiry_unix_time_us: Option<u64>,
+}
 
 impl Operator {
     /// Returns `None` for a request that has no result. A change of a setting is never performed
@@ -75,13 +84,47 @@ impl Operator {
         grant: Grant,
     ) -> Result<NewToken> {
         let token = generate_token(label, grant);
-        self.send_control(ControlRequest::PutToken {
-            token: token.id,
-            record: token.record.clone(),
-            client,
-        })
-        .await?;
+        self.register_token(&token, client, None).await?;
         Ok(token)
+    }
+
+    /// Like [`Self::create_token`], for a token that expires after `lifetime`.
+    pub async fn create_expiring_token(
+        &self,
+        label: &str,
+        grant: Grant,
+        lifetime: Duration,
+    ) -> Result<NewToken> {
+        let token = generate_token(label, grant);
+        self.register_token(&token, ClientChoice::Automatic, Some(lifetime)).await?;
+        Ok(token)
+    }
+
+    /// Makes the result of [`generate_token`] valid, with `None` until it is revoked.
+    pub async fn register_token(
+        &self,
+        token: &NewToken,
+        client: ClientChoice,
+        lifetime: Option<Duration>,
+    ) -> Result<()> {
+        let lifetime_ms =
+            lifetime.map(|lifetime| lifetime.as_millis().try_into().unwrap_or(u64::MAX));
+        let (token, record) = (token.id, token.record.clone());
+        self.send_control(ControlRequest::PutToken { token, record, client, lifetime_ms })
+            .await
+            .map(drop)
+    }
+
+    pub async fn list_tokens(&self) -> Result<Vec<TokenSummary>> {
+        let map = self.get_committed_cluster_map().await?;
+        let tokens =
+            map.tokens.into_iter().map(|(id, TokenRecord { label, grant, .. })| TokenSummary {
+                id,
+                label,
+                grant,
+                expiry_unix_time_us: map.token_expiry_times.get(&id).copied(),
+            });
+        Ok(tokens.collect())
     }
 
     pub async fn revoke_token(&self, token: TokenId) -> Result<()> {

@@ -12,6 +12,7 @@ mod shards;
 
 use std::{sync::Arc, time::Duration};
 
+pub use cluster::TokenSummary;
 pub use cluster_map::ClusterSurvey;
 pub use deployment::{DeploymentIdentity, DeploymentOutcome};
 pub use inspection::collect_pages;

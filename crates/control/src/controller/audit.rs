@@ -1,10 +1,12 @@
 //! The append-only log of operator actions. A record commits with the action that it describes.
 
 use vatwork_types::{
-    TokenId,
+    Now, TokenId,
     abi::limits::MAX_TEXT_BYTES,
-    control::{ActionBatch, AuditRecord, ControlResponse},
+    cluster_map::Grant,
+    control::{ActionBatch, AuditRecord, ControlResponse, ShardActions},
     request::RequestError,
+    state_machine::AdminRecord,
 };
 
 use super::{Controller, RequestContext, check_length, get_page_size};
@@ -18,18 +20,30 @@ impl Controller {
         self.store_audit_record(self.create_audit_record(context, action));
     }
 
+    /// For an action that no request has caused.
+    pub(super) fn append_token_record(&mut self, now: Now, token: TokenId, action: String) {
+        self.store_audit_record(self.create_token_record(now, token, action));
+    }
+
     fn create_audit_record(&self, context: RequestContext, action: String) -> AuditRecord {
-        let token = context.principal.token;
+        let mut record = self.create_token_record(context.now, context.principal.token, action);
+        if record.token == TokenId::NODE {
+            record.token_label = format!("key of node {}", context.reply_to.node);
+        }
+        record
+    }
+
+    fn create_token_record(&self, now: Now, token: TokenId, action: String) -> AuditRecord {
         let token_label = match self.map.tokens.get(&token) {
             Some(record) => record.label.clone(),
-            None if token == TokenId::NODE => format!("key of node {}", context.reply_to.node),
+            // A shard reports this ID for a message without a token, such as one of format version 2.
+            None if token == TokenId::NODE => "unknown".to_owned(),
             // A shard or node can report an action after a revocation or a restore.
             None => TokenHistory::load_row(&self.state, token)
                 .and_then(|history| history.parse_label())
                 .unwrap_or_default(),
         };
-        let unix_time_us = context.now.unix_us;
-        AuditRecord { sequence: 0, unix_time_us, token, token_label, action }
+        AuditRecord { sequence: 0, unix_time_us: now.unix_us, token, token_label, action }
     }
 
     /// Inserts the next `records` of an archive before those that this cluster has written itself, so
@@ -77,11 +91,22 @@ impl Controller {
         }
     }
 
-    /// Records what nodes and shards report. No text is refused, because that would lose the record.
+    /// Records what a node reports for the token of the request.
     pub(super) fn record_actions(
         &mut self,
         context: RequestContext,
         ActionBatch(actions): ActionBatch,
+    ) -> Result<(), RequestError> {
+        let token = context.principal.token;
+        let records = actions.into_iter().map(|(key, action)| AdminRecord { token, key, action });
+        self.record_shard_actions(context, ShardActions(records.collect()))
+    }
+
+    /// No text is refused, because that would lose the record.
+    pub(super) fn record_shard_actions(
+        &mut self,
+        context: RequestContext,
+        ShardActions(actions): ShardActions,
     ) -> Result<(), RequestError> {
         if actions.len() > ActionBatch::MAX_LENGTH {
             let message = format!(
@@ -91,20 +116,34 @@ impl Controller {
             );
             return Err(RequestError::Invalid { message });
         }
-        for (key, action) in actions {
-            let mut record = self.create_audit_record(context, action);
-            // A shard reports this ID for a message without a token, such as one of format version 2.
-            if record.token == TokenId::NODE {
-                record.token_label = "unknown".to_owned();
-            }
+        for AdminRecord { token, key, action } in actions {
+            let record = self.create_token_record(context.now, token, action);
             self.store_record_once(&[NODE_KEY_PREFIX, key.as_bytes()].concat(), record);
         }
         Ok(())
     }
 
-    pub(super) fn list_audit_records(&self, after: Option<u64>, limit: u32) -> ControlResponse {
+    /// Arguments are application data, so only a token that may read state gets them.
+    pub(super) fn list_audit_records(
+        &self,
+        context: RequestContext,
+        after: Option<u64>,
+        limit: u32,
+    ) -> ControlResponse {
+        let caller = self.map.tokens.get(&context.principal.token);
+        let hides_arguments = caller.is_some_and(|caller| caller.grant == Grant::Viewer);
+        let redact_record = |(_, mut record): (_, AuditRecord)| {
+            if hides_arguments
+                && let Some(index) = record.action.find(AuditRecord::ARGUMENTS_PREFIX)
+            {
+                record
+                    .action
+                    .replace_range(index + AuditRecord::ARGUMENTS_PREFIX.len().., "(hidden)");
+            }
+            record
+        };
         let after = after.unwrap_or(0).to_be_bytes();
         let rows = Table::AuditRecords.list_rows(&self.state, &after, get_page_size(limit));
-        ControlResponse::AuditRecords(rows.into_iter().map(|(_, record)| record).collect())
+        ControlResponse::AuditRecords(rows.into_iter().map(redact_record).collect())
     }
 }

@@ -10,6 +10,7 @@ mod registry;
 mod restore;
 mod rollouts;
 mod sequences;
+mod token_expiry;
 mod tokens;
 
 use std::{
@@ -75,6 +76,8 @@ pub struct Controller {
     /// They replace `rates` at `rate_deadline`.
     collected_rates: DeliveryRates,
     rate_deadline: Option<MonotonicTime>,
+    /// When to look for expired tokens again.
+    expiry_deadline: Option<MonotonicTime>,
     needs_planning: bool,
     earliest_planning_time: MonotonicTime,
     /// When the modules served so far will have been sent at the permitted rate.
@@ -136,6 +139,7 @@ impl Controller {
             rates: DeliveryRates::new(),
             collected_rates: DeliveryRates::new(),
             rate_deadline: None,
+            expiry_deadline: None,
             needs_planning: true,
             earliest_planning_time: MonotonicTime::default(),
             module_transfer_end: MonotonicTime::default(),
@@ -242,8 +246,8 @@ impl Controller {
             ControlRequest::AddShard { key, is_dedicated } => {
                 return self.add_shard(context, &key, is_dedicated).map(|()| None);
             }
-            ControlRequest::PutToken { token, record, client } => {
-                self.put_token(context, token, record, client)?
+            ControlRequest::PutToken { token, record, client, lifetime_ms } => {
+                self.put_token(context, token, record, client, lifetime_ms)?
             }
             ControlRequest::RevokeToken { token } => self.revoke_token(context, token)?,
             ControlRequest::SetDraining { node, is_draining } => {
@@ -267,8 +271,11 @@ impl Controller {
                 self.record_action(context, &key, action)?
             }
             ControlRequest::RecordActions(batch) => self.record_actions(context, batch)?,
+            ControlRequest::RecordShardActions(batch) => {
+                self.record_shard_actions(context, batch)?
+            }
             ControlRequest::ListAuditRecords { after, limit } => {
-                result = Some(self.list_audit_records(after, limit))
+                result = Some(self.list_audit_records(context, after, limit))
             }
             ControlRequest::RegisterFounder { node, boot_id } => {
                 result = Some(self.register_founder(node, boot_id))
@@ -359,10 +366,11 @@ impl Controller {
 
 impl LeaderStateMachine for Controller {
     fn run_slice(&mut self, now: Now, _budget: SliceBudget) -> SliceReport {
-        let now = now.monotonic;
-        if self.get_next_deadline().is_none_or(|deadline| deadline > now) {
+        if self.get_next_deadline().is_none_or(|deadline| deadline > now.monotonic) {
             return SliceReport::default();
         }
+        self.expiry_deadline = self.remove_expired_tokens(now);
+        let now = now.monotonic;
         for report in mem::take(&mut self.reports).into_values() {
             match self.map.must_wait_for_admission(report.node) {
                 true => self.waiting_node = Some(report),
@@ -382,8 +390,12 @@ impl LeaderStateMachine for Controller {
         if self.needs_planning {
             return Some(self.earliest_planning_time);
         }
-        let deadlines =
-            [self.health.get_next_deadline(), self.links.get_next_deadline(), self.rate_deadline];
+        let deadlines = [
+            self.health.get_next_deadline(),
+            self.links.get_next_deadline(),
+            self.rate_deadline,
+            self.expiry_deadline,
+        ];
         let deadline = deadlines.into_iter().flatten().min()?;
         Some(deadline.max(self.earliest_planning_time))
     }

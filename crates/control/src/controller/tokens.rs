@@ -6,13 +6,13 @@ use std::collections::BTreeSet;
 use vatwork_types::{
     ClientId, TokenId,
     abi::limits::MAX_IDENTIFIER_BYTES,
-    cluster_map::{Grant, TokenRecord},
+    cluster_map::{Grant, ReleaseScope, TokenRecord},
     control::ClientChoice,
     request::RequestError,
 };
 
 use super::{Controller, RequestContext, check_length};
-use crate::token_history::{TokenHistory, describe_token, has_sessions};
+use crate::token_history::{TokenHistory, describe_token};
 
 /// Every node holds every token, so their total size is limited.
 const MAX_TOKEN_COUNT: usize = 1024;
@@ -26,6 +26,7 @@ impl Controller {
         token: TokenId,
         record: TokenRecord,
         choice: ClientChoice,
+        lifetime_ms: Option<u64>,
     ) -> Result<(), RequestError> {
         check_token_record(&record)?;
         if self.map.tokens.get(&token) == Some(&record) {
@@ -42,12 +43,17 @@ impl Controller {
         } else if self.map.tokens.len() >= MAX_TOKEN_COUNT {
             format!("the cluster has the maximum token_count={MAX_TOKEN_COUNT}")
         } else {
+            let expiry_time_us = self.compute_expiry_time(context, lifetime_ms)?;
             let client = self.choose_client(token, &record, choice)?;
             let description = describe_token(&record.label, &record.grant);
             let mut action = format!("create token={token} {description}");
             if client != ClientId(token.0) {
                 action += &format!(" client={client}");
                 self.map.token_clients.insert(token, client);
+            }
+            if let Some((time_us, lifetime_ms)) = expiry_time_us.zip(lifetime_ms) {
+                action += &format!(" lifetime_ms={lifetime_ms}");
+                self.map.token_expiry_times.insert(token, time_us);
             }
             self.record_map_change(context, action);
             self.map.tokens.insert(token, record);
@@ -79,6 +85,11 @@ impl Controller {
 
     fn remove_token(&mut self, context: RequestContext, token: TokenId) {
         self.record_map_change(context, format!("revoke token={token}"));
+        self.invalidate_token(token);
+    }
+
+    pub(super) fn invalidate_token(&mut self, token: TokenId) {
+        self.map.token_expiry_times.remove(&token);
         let client = self.map.get_client_id(token);
         self.map.tokens.remove(&token);
         self.map.token_clients.remove(&token);
@@ -92,14 +103,13 @@ impl Controller {
                 message: format!("token={token} does not exist"),
             });
         }
-        if !self
-            .map
-            .tokens
-            .iter()
-            .any(|(&id, record)| id != token && record.grant == Grant::Operator)
-        {
-            let message =
-                format!("token={token} is the last operator token: create another one first");
+        let permanent_operators = self.map.tokens.iter().filter(|(id, record)| {
+            record.grant.is_operator() && !self.map.token_expiry_times.contains_key(id)
+        });
+        if permanent_operators.map(|(&id, _)| id).eq([token]) {
+            let message = format!(
+                "token={token} is the last operator token that does not expire: create another one first"
+            );
             return Err(RequestError::Conflict { message });
         }
         Ok(())
@@ -127,7 +137,7 @@ impl Controller {
         };
         let earlier_tokens =
             Vec::from_iter(histories.iter().filter(|history| history.resembles(record)));
-        let is_automatic = choice == ClientChoice::Automatic && has_sessions(&record.grant);
+        let is_automatic = choice == ClientChoice::Automatic && record.grant.has_sessions();
         match choice {
             ClientChoice::Replaces(predecessor) => (earlier_tokens.iter())
                 .find(|history| history.token == predecessor)
@@ -191,13 +201,32 @@ impl Controller {
 
 fn check_token_record(record: &TokenRecord) -> Result<(), RequestError> {
     check_length("label", &record.label, MAX_IDENTIFIER_BYTES)?;
-    let Grant::Roots(names) = &record.grant else { return Ok(()) };
-    if names.len() > MAX_GRANTED_NAME_COUNT {
+    match &record.grant {
+        Grant::Roots(names) => check_granted_names("name", names.iter()),
+        Grant::Release(ReleaseScope { labels, .. }) if labels.is_empty() => {
+            Err(RequestError::Invalid {
+                message: "a release grant needs at least one label".to_owned(),
+            })
+        }
+        Grant::Release(ReleaseScope { labels, tags }) => {
+            check_granted_names("label", labels.keys())?;
+            check_granted_names("label_value", labels.values().filter(|value| !value.is_empty()))?;
+            check_granted_names("tag", tags.iter())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn check_granted_names<'a>(
+    parameter: &str,
+    mut names: impl Iterator<Item = &'a String> + Clone,
+) -> Result<(), RequestError> {
+    let count = names.clone().count();
+    if count > MAX_GRANTED_NAME_COUNT {
         let message = format!(
-            "grant has name_count={}, expected at most {MAX_GRANTED_NAME_COUNT}",
-            names.len()
+            "grant has {parameter}_count={count}, expected at most {MAX_GRANTED_NAME_COUNT}"
         );
         return Err(RequestError::Invalid { message });
     }
-    names.iter().try_for_each(|name| check_length("name", name, MAX_IDENTIFIER_BYTES))
+    names.try_for_each(|name| check_length(parameter, name, MAX_IDENTIFIER_BYTES))
 }

@@ -102,7 +102,8 @@ fn an_operator_token_always_remains_and_a_revoked_token_never_returns() {
     let token = TokenId(2);
     let record =
         TokenRecord { label: "second".into(), secret_hash: [2; 32], grant: Grant::Operator };
-    let put_request = ControlRequest::PutToken { token, record, client: Default::default() };
+    let put_request =
+        ControlRequest::PutToken { token, record, client: Default::default(), lifetime_ms: None };
     assert_eq!(fixture.execute_request(put_request.clone()), Response::Done);
     assert_eq!(fixture.execute_request(ControlRequest::RevokeToken { token }), Response::Done);
     fixture.replace_leader();
@@ -259,7 +260,12 @@ fn delayed_copy_of_a_refused_token_request_is_refused() {
             secret_hash: [2; 32],
             grant: Grant::Operator,
         };
-        ControlRequest::PutToken { token: TokenId(id.into()), record, client: Default::default() }
+        ControlRequest::PutToken {
+            token: TokenId(id.into()),
+            record,
+            client: Default::default(),
+            lifetime_ms: None,
+        }
     };
     let revocation =
         add_sequence(&mut fixture, ControlRequest::RevokeToken { token: OPERATOR.token });
@@ -285,7 +291,12 @@ fn action_that_is_reported_after_its_token_is_revoked_has_the_label() {
     let (mut fixture, token) = (create_fixture(), TokenId(2));
     let label = "mei's \"é\" \\n\0\n\r\t\u{7f}\u{301}";
     let record = TokenRecord { label: label.into(), secret_hash: [2; 32], grant: Grant::Operator };
-    fixture.execute_request(ControlRequest::PutToken { token, record, client: Default::default() });
+    fixture.execute_request(ControlRequest::PutToken {
+        token,
+        record,
+        client: Default::default(),
+        lifetime_ms: None,
+    });
     fixture.execute_request(ControlRequest::RevokeToken { token });
     fixture.replace_leader();
     let batch = ActionBatch(vec![("key".into(), "terminate".into())]);

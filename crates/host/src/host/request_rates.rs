@@ -1,4 +1,4 @@
-//! Paces the costly requests of viewer and backup tokens. One such request can take as long as
+//! Paces the costly requests of viewer, release and backup tokens. One such request can take as long as
 //! hundreds of calls, and the kernel's admission counts only requests.
 
 use std::time::Duration;
@@ -53,7 +53,9 @@ fn get_interval(body: &RequestBody) -> Option<Duration> {
             Some(QUERY_INTERVAL + NOTE_INTERVAL_PER_BYTE * byte_count as u32)
         }
         // Only nodes send these.
-        RequestBody::Control(ControlRequest::RecordActions(_)) => None,
+        RequestBody::Control(
+            ControlRequest::RecordActions(_) | ControlRequest::RecordShardActions(_),
+        ) => None,
         RequestBody::Control(_) => Some(QUERY_INTERVAL),
         RequestBody::Backup(
             _,

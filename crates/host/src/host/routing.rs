@@ -263,9 +263,7 @@ impl Host {
                     },
                 );
             }
-            Output::RecordActions(token, batch) => {
-                self.control_client.record_admin_actions(source, token, batch)
-            }
+            Output::RecordActions(batch) => self.control_client.record_shard_actions(source, batch),
             Output::FetchModule(module) => self.control_client.fetch_module(source, module),
         }
     }

@@ -127,7 +127,12 @@ pub fn create_token(cluster: &mut Cluster, grant: Grant) -> Principal {
     cluster
         .execute_control(
             NodeId(1),
-            ControlRequest::PutToken { token, record, client: Default::default() },
+            ControlRequest::PutToken {
+                token,
+                record,
+                client: Default::default(),
+                lifetime_ms: None,
+            },
         )
         .unwrap();
     Principal { token, client: ClientId(8), is_operator: true }

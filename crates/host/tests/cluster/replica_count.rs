@@ -170,7 +170,10 @@ fn founder_that_has_run_alone_on_old_files_stops_when_the_real_cluster_reaches_i
             let record = TokenRecord { label, secret_hash: [index; 32], grant };
             let (token, client) = (TokenId(index.into()), Default::default());
             cluster
-                .execute_control(FOUNDER, ControlRequest::PutToken { token, record, client })
+                .execute_control(
+                    FOUNDER,
+                    ControlRequest::PutToken { token, record, client, lifetime_ms: None },
+                )
                 .unwrap();
         }
         let forked_map_version = cluster.get_statuses()[&FOUNDER].map_version;
@@ -206,8 +209,12 @@ fn image_from_any_time_of_the_growth_does_not_serve_a_token_of_the_grown_cluster
     cluster.execute_control_as(KEY_HOLDER, FOUNDER, ControlRequest::AdmitSecondNode).unwrap();
     images.push(cluster.disks[&FOUNDER].clone_durable());
     let record = TokenRecord { label: "new".into(), secret_hash: [1; 32], grant: Grant::Operator };
-    let request =
-        ControlRequest::PutToken { token: TokenId(70), record, client: Default::default() };
+    let request = ControlRequest::PutToken {
+        token: TokenId(70),
+        record,
+        client: Default::default(),
+        lifetime_ms: None,
+    };
     cluster.execute_control_as(KEY_HOLDER, FOUNDER, request).unwrap();
     images.push(cluster.disks[&FOUNDER].clone_durable());
     wait_for_voter_count(&mut cluster, 2);

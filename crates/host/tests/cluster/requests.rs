@@ -156,7 +156,12 @@ fn a_revoked_token_is_refused_by_every_node() {
     cluster
         .execute_control(
             NodeId(9),
-            ControlRequest::PutToken { token, record, client: Default::default() },
+            ControlRequest::PutToken {
+                token,
+                record,
+                client: Default::default(),
+                lifetime_ms: None,
+            },
         )
         .unwrap();
     let principal = Principal { token, client: ClientId(0), is_operator: true };

@@ -51,7 +51,7 @@ pub(crate) fn format_slots<N>(value: &Value<N>, format_slot: fn(&N) -> String) -
     Value { body: value.body.clone(), slots: value.slots.iter().map(format_slot).collect() }
 }
 
-fn format_identity(identity: &Identity) -> String {
+pub(crate) fn format_identity(identity: &Identity) -> String {
     match identity {
         Identity::Object(object) => format!("{} of {}", object.name, object.owner),
         Identity::Promise(promise) => promise.to_string(),

@@ -7,7 +7,7 @@ pub mod rollout_targets;
 mod search;
 mod trace;
 
-pub(crate) use dead_letter::format_slots;
+pub(crate) use dead_letter::{format_identity, format_slots};
 
 use std::collections::BTreeMap;
 

@@ -1,24 +1,36 @@
-//! Records each request of a client session to an `Admin` or the `Spawner` in the cluster's audit log.
+//! Records each request of a client session to an `Admin` or the `Spawner`, and each message of an
+//! operator, in the cluster's audit log.
 //!
 //! The record commits with the message, so no client can omit it. It stays in a queue in this shard
 //! until the control group has it. Records are reported in order, one batch at a time. Each has its own
 //! key, so a new leader need not form the same batches.
 
-use vatwork_abi::services::{
-    self, DeadLetterArguments, SpawnArguments, TerminateArguments, UpgradeArguments,
+use vatwork_abi::{
+    Value,
+    services::{self, DeadLetterArguments, SpawnArguments, TerminateArguments, UpgradeArguments},
 };
 use vatwork_types::{
     ComponentId, TokenId,
-    control::ActionBatch,
+    control::{ActionBatch, ShardActions},
+    overload::Cause,
+    request::RequestError,
     state_machine::{AdminRecord, Output},
 };
 
+use super::audited_arguments::format_arguments;
 use crate::{
     Kernel,
-    identity::Message,
-    lifecycle::admin::decode_arguments,
+    identity::{Identity, Message, map_value},
+    inspect::format_identity,
+    lifecycle::admin::{decode_arguments, get_slot_indexes},
+    names::is_root,
     storage::{rows::push_index, schema::AdminRecordKey},
 };
+
+/// While a shard has this many unreported records, it refuses the requests that an operator can repeat
+/// without limit. They take at most about 1.5 GB, and typically 150 MB.
+const MAX_UNREPORTED_COUNT: u64 = 1 << 20;
+const CALL_RECORD_COST_NS: u64 = 2000;
 
 /// `None` if the request will be rejected without any effect.
 fn describe_arguments(request: &Message) -> Option<String> {
@@ -41,6 +53,18 @@ fn describe_arguments(request: &Message) -> Option<String> {
     })
 }
 
+/// What a spawn or an upgrade passes to `start`, unless that is nothing.
+fn find_start_arguments(request: &Message) -> Option<Value<Identity>> {
+    let arguments = match request.method.as_str() {
+        services::SPAWN => decode_arguments::<SpawnArguments>(request).ok()?.arguments,
+        services::UPGRADE => decode_arguments::<UpgradeArguments>(request).ok()?.arguments,
+        _ => return None,
+    };
+    let has_content = arguments.body.len() > 1;
+    has_content
+        .then(|| map_value(get_slot_indexes(arguments), |index| request.arguments.slots[index]))
+}
+
 impl Kernel {
     /// `request` is from a session to the `Admin` of `component`.
     pub(crate) fn queue_admin_record(&mut self, component: ComponentId, request: &Message) {
@@ -58,11 +82,48 @@ impl Kernel {
         }
     }
 
-    fn queue_session_record(&mut self, request: &Message, action: String) {
-        self.push_admin_record(request.get_token(), format!("{action} session={}", request.sender));
+    pub(crate) fn check_audit_backlog(&mut self) -> Result<(), RequestError> {
+        let bounds = &self.store.get_header().admin_records;
+        match bounds.end - bounds.start < MAX_UNREPORTED_COUNT {
+            true => Ok(()),
+            false => Err(RequestError::from_overload(Cause::SessionStorage, 1000)),
+        }
     }
 
-    pub(super) fn push_admin_record(&mut self, token: TokenId, action: String) {
+    /// `message` is a new one of an audited session. The routing records those to a kernel object.
+    pub(super) fn queue_call_record(&mut self, token: TokenId, message: &Message, is_call: bool) {
+        let target = match message.target {
+            Identity::Object(object) if is_root(object.name) => {
+                format!("component={}", object.owner)
+            }
+            Identity::Object(object) => {
+                format!("component={} object={}", object.owner, object.name)
+            }
+            Identity::Promise(_) => format!("target={}", format_identity(&message.target)),
+            _ => return,
+        };
+        let action = format!(
+            "{} {target} method={:?} session={} trace={}{}",
+            if is_call { "call" } else { "send" },
+            message.method,
+            message.sender,
+            message.trace.id,
+            format_arguments(&message.arguments),
+        );
+        self.store.add_cost(CALL_RECORD_COST_NS + 4 * message.arguments.body.len() as u64);
+        self.push_admin_record(token, action);
+    }
+
+    fn queue_session_record(&mut self, request: &Message, action: String) {
+        let arguments =
+            find_start_arguments(request).map(|value| format_arguments(&value)).unwrap_or_default();
+        self.push_admin_record(
+            request.get_token(),
+            format!("{action} session={}{arguments}", request.sender),
+        );
+    }
+
+    pub(crate) fn push_admin_record(&mut self, token: TokenId, action: String) {
         let bounds = &mut self.store.get_header_mut().admin_records;
         let index = push_index(bounds);
         let is_first = index == bounds.start;
@@ -89,19 +150,16 @@ impl Kernel {
 
     pub(crate) fn report_admin_records(&mut self) {
         let batch = self.read_first_admin_records();
-        let Some(&AdminRecord { token, .. }) = batch.first() else { return };
-        let actions = batch.into_iter().map(|record| (record.key, record.action)).collect();
-        self.outputs.push(Some(Output::RecordActions(token, ActionBatch(actions))));
+        if !batch.is_empty() {
+            self.outputs.push(Some(Output::RecordActions(ShardActions(batch))));
+        }
     }
 
-    /// The oldest records, as far as they have the same token.
     fn read_first_admin_records(&mut self) -> Vec<AdminRecord> {
         let indexes = self.store.get_header_mut().admin_records.clone();
-        let mut first_token = None;
         indexes
             .take(ActionBatch::MAX_LENGTH)
             .map_while(|index| self.store.get(AdminRecordKey(index)).cloned())
-            .take_while(|record| *first_token.get_or_insert(record.token) == record.token)
             .collect()
     }
 }

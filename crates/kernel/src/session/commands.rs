@@ -115,6 +115,10 @@ impl Kernel {
         if self.is_resend(session, &id, options.predecessor, fingerprint)? {
             return self.repeat_result(reply_to, session, id);
         }
+        if options.is_audited && command.get_target().is_some() {
+            self.check_audit_backlog()?;
+        }
+        let is_call = matches!(command, Command::Call { .. });
         let key = find_repeatable_key(&id);
         // The receipt lets the target's shard refuse a one-way message.
         let options =
@@ -160,6 +164,9 @@ impl Kernel {
         self.report_result(reply_to, session, id)?;
         if let Some(mut message) = message {
             message.set_token(principal.token);
+            if options.is_audited {
+                self.queue_call_record(principal.token, &message, is_call);
+            }
             self.retain_message(&message);
             self.send_message(message);
         }

@@ -1,6 +1,7 @@
 //! Durable client sessions: their requests and their reference tables.
 
 mod admin_records;
+mod audited_arguments;
 pub mod claims;
 pub mod closing;
 mod commands;

@@ -60,7 +60,8 @@ pub async fn run_backup(context: &TaskContext) {
 async fn create_backup_token(context: &TaskContext) -> Principal {
     let token = TokenId(OPERATOR.token.0 + 1);
     let record = TokenRecord { label: "backup".into(), secret_hash: [1; 32], grant: Grant::Backup };
-    let request = ControlRequest::PutToken { token, record, client: Default::default() };
+    let request =
+        ControlRequest::PutToken { token, record, client: Default::default(), lifetime_ms: None };
     assert_eq!(context.send_control(request).await, Response::Done);
     tracing::info!("backup: uses a backup token");
     Principal { token, client: ClientId(token.0), is_operator: true }

@@ -58,8 +58,12 @@ impl Cluster {
         if map.is_some_and(|map| map.revoked_tokens.contains(&token)) {
             let (client, token) =
                 (ClientChoice::Replaces(token), TokenId(token.0 + RENEWED_TOKEN_STEP));
-            let request =
-                ControlRequest::PutToken { token, record: create_operator_record(), client };
+            let request = ControlRequest::PutToken {
+                token,
+                record: create_operator_record(),
+                client,
+                lifetime_ms: None,
+            };
             self.execute_control_as(KEY_HOLDER, node, request)?;
             self.client.operator_token = Some(token);
         }

@@ -206,7 +206,7 @@ impl Cluster {
                     self.traffic.frame_count += 1;
                     self.frames.push_back((source, destination.0, payload));
                 }
-                Output::RecordActions(_, batch) => {
+                Output::RecordActions(batch) => {
                     shard.kernel.handle_recorded_actions(batch.get_last_key())
                 }
                 Output::FetchModule(_) if self.is_registry_down => {}
