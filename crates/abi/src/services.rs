@@ -33,6 +33,10 @@ pub const MIGRATE: &str = "migrate";
 pub const REDELIVER_DEAD_LETTER: &str = "redeliver_dead_letter";
 /// `Admin.discard_dead_letter(DeadLetterArguments) -> null`
 pub const DISCARD_DEAD_LETTER: &str = "discard_dead_letter";
+/// `Admin.move(MoveArguments) -> MoveReport`: moves the component to another shard.
+pub const MOVE: &str = "move";
+
+pub const DEFAULT_MAX_PAUSE_MS: u64 = 250;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpawnArguments {
@@ -132,6 +136,26 @@ pub struct DeadLetterArguments {
     pub sequence: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveArguments {
+    pub shard: u32,
+    /// The move is refused if it would stop the component for longer. `None` is [`DEFAULT_MAX_PAUSE_MS`].
+    #[serde(default)]
+    pub max_pause_ms: Option<u64>,
+    /// Automatic placement then leaves the component in `shard`.
+    #[serde(default)]
+    pub pin: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveReport {
+    /// Equals `shard` if the component was there already.
+    pub previous_shard: u32,
+    pub shard: u32,
+    /// How long the component was stopped, by the clocks of both shards.
+    pub pause_us: u64,
+}
+
 /// A definite refusal: nothing changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
@@ -159,4 +183,11 @@ pub enum ServiceError {
     MigrationFailed { message: String },
     #[error("the request was cancelled")]
     Cancelled,
+    #[error(
+        "the move would pause the component for estimated_ms={estimated_ms}, above max_pause_ms={max_pause_ms}"
+    )]
+    PauseTooLong { estimated_ms: u64, max_pause_ms: u64 },
+    /// The component has stayed in its shard, and the request can be repeated.
+    #[error("the move was aborted: {message}")]
+    MoveAborted { message: String },
 }

@@ -16,6 +16,7 @@
 //! | `flow_control` | When requests are admitted or refused, and senders are paused. |
 //! | `quota` | Charging components for what they queue, and limiting them to the space on disk. |
 //! | `lifecycle` | Modules, spawn, upgrade, migration, termination and the sweeper. |
+//! | `moves` | Moving a live component to another shard. |
 //! | `trees` | The ancestry, limits and termination of spawn trees. |
 //! | `session` | Durable client sessions. |
 //! | `keys` | The idempotency keys that each component has received. |
@@ -36,6 +37,7 @@ mod kernel;
 mod keys;
 mod lifecycle;
 mod location;
+mod moves;
 mod names;
 mod ordering;
 mod promises;

@@ -1,8 +1,8 @@
 //! Converts between a component's identity and the location of its rows.
 //!
 //! A [`ComponentId`] is system-wide and permanent. A [`HolderId`] is the key of the component's rows
-//! in its *host*, the shard that stores and runs it, and has no meaning in any other shard. The host
-//! is the shard in the ID, because components do not move. Only this module relies on that.
+//! in a shard, and has no meaning in any other. The shard in the ID is the component's *home*. Its *host*, which
+//! stores and runs it, is the home until it [moves](crate::moves).
 
 use vatwork_types::{ComponentId, Epoch, SessionId, ShardId};
 
@@ -11,12 +11,12 @@ use crate::{
     identity::{HolderId, HolderKind, Sender},
 };
 
-/// The host of `component`.
+/// The host of a `component` that has never moved.
 pub fn get_location(component: ComponentId) -> ShardId {
     component.shard
 }
 
-/// The key of the rows of `component`, if `shard` is its host. The component need not exist.
+/// The key of the rows of a `component` that has never moved, if `shard` is its host.
 pub fn find_holder(shard: ShardId, component: ComponentId) -> Option<HolderId> {
     (get_location(component) == shard).then(|| HolderId::from_component(shard, component))
 }
@@ -79,14 +79,14 @@ impl Sender {
 }
 
 impl Kernel {
-    /// The shard to which this shard sends what is addressed to `component`.
+    /// The last host of `component` that this shard knows of. Outside its reference tree that is the home.
     pub(crate) fn get_location(&self, component: ComponentId) -> ShardId {
-        get_location(component)
+        self.store.routes.get_host(component)
     }
 
     /// The key of the rows of `component`, if this shard is its host. The component need not exist.
     pub(crate) fn find_local_holder(&self, component: ComponentId) -> Option<HolderId> {
-        find_holder(self.shard, component)
+        (self.get_location(component) == self.shard).then(|| self.get_holder_id(component))
     }
 
     /// The key of the rows of `sender`, if it is a component or session of this shard.

@@ -95,6 +95,8 @@ pub enum Item {
     RejectionReceipt(HolderId, u64),
     /// Answers a `ReceiptQuery`. Unlike a `Settle` it uses no resolver, which the waiting message keeps.
     Receipt(PromiseId),
+    /// A step of the [move](crate::moves) of a component.
+    Move(ComponentId, Box<crate::moves::MoveSignal>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -126,11 +126,14 @@ impl Link {
         }
     }
 
-    fn request_prompt_ack(&mut self, end: u64) {
-        if self.prompt_ack_end < end {
+    /// Returns false if a request covered the segments before `end` already.
+    pub fn request_prompt_ack(&mut self, end: u64) -> bool {
+        let is_new = self.prompt_ack_end < end;
+        if is_new {
             (self.prompt_ack_end, self.unrequested_bytes) = (end, [0; 3]);
             self.signals.needs_prompt_ack = true;
         }
+        is_new
     }
 
     /// Returns false if a request covered the segments before `end` already.

@@ -137,6 +137,15 @@ impl Channels {
             .collect()
     }
 
+    /// Makes `peer` acknowledge everything that was sent so far, without delay.
+    pub fn request_acknowledgement(&mut self, peer: ShardId) {
+        let link = self.get_link_mut(peer);
+        let end = link.get_unacknowledged_range().end;
+        if link.request_prompt_ack(end) {
+            self.urgent_peers.insert(peer);
+        }
+    }
+
     pub fn schedule_urgent_frame(&mut self, peer: ShardId) {
         self.urgent_peers.insert(peer);
     }
@@ -350,6 +359,40 @@ impl Kernel {
         channel.outbox_item_count -= item_count;
         self.channels.outbox_item_count -= item_count;
         self.schedule_flow_turn(peer);
+        self.resume_departures();
+    }
+
+    /// Raises each peer's cursor past the segments that hold no unacknowledged message or result of `sender`.
+    /// Returns the peers that have yet to acknowledge one, or `None` if the step's budget has ended first.
+    pub(crate) fn scan_outboxes(
+        &mut self,
+        sender: HolderId,
+        cursors: &mut BTreeMap<ShardId, u64>,
+    ) -> Option<Vec<ShardId>> {
+        self.store_open_segments();
+        let mut awaited_peers = Vec::new();
+        for (peer, end) in self.channels.list_unacknowledged_ends() {
+            let cursor = cursors.entry(peer).or_default();
+            *cursor = self.channels.links[&peer].get_unacknowledged_range().start.max(*cursor);
+            for (count, sequence) in (*cursor..end).enumerate() {
+                if count >= 32 && !self.has_step_budget() {
+                    return None;
+                }
+                if self
+                    .store
+                    .get(SegmentKey(peer, sequence))
+                    .expect("outbox is dense")
+                    .summary
+                    .senders
+                    .contains(&sender)
+                {
+                    awaited_peers.push(peer);
+                    break;
+                }
+                *cursor += 1;
+            }
+        }
+        Some(awaited_peers)
     }
 
     /// Lowers `end` past a bounded number of stored segments that hold no message of `sender`.

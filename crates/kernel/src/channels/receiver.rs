@@ -131,6 +131,14 @@ impl Kernel {
         self.adopt_slots(peer, &item);
         self.report_received_resolvers(peer, &item);
         match item {
+            Item::Message(message) if let Some(component) = self.find_absent_target(&message) => {
+                self.pass_message_to_host(component, message, None)
+            }
+            Item::KeyedMessage(message, claim)
+                if let Some(component) = self.find_absent_target(&message) =>
+            {
+                self.pass_message_to_host(component, message, Some(*claim))
+            }
             Item::Message(mut message) => {
                 self.retain_identity(&message.target);
                 self.inline_service_arguments(&mut message);
@@ -160,7 +168,7 @@ impl Kernel {
                 self.run_for_decider(decider, |kernel| kernel.settle_promise(promise, outcome));
             }
             Item::Origin(promise, origin) => self.set_origin(promise, origin),
-            Item::Rejections(page) => self.queue_rejections(*page),
+            Item::Rejections(page) => self.queue_rejections(peer, *page),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
             Item::Receipt(promise) => self.settle_promise(promise, Ok(vatwork_abi::Value::null())),
             Item::ReceiptQuery { target, receipt } => self.answer_receipt_query(target, receipt),
@@ -177,6 +185,7 @@ impl Kernel {
             | Item::Round(_)
             | Item::SenderQuery(..)
             | Item::SenderAnswer(..) => self.receive_ordering_item(peer, item),
+            Item::Move(component, signal) => self.receive_move_signal(peer, component, *signal),
             Item::ChargeFence(session) => self.send_item(peer, Item::Charge(session, -1)),
             Item::Charge(component, delta_bytes) => {
                 self.adjust_queued_bytes(component, delta_bytes)

@@ -54,7 +54,9 @@ impl Kernel {
             Item::Message(message) => self.validate_received_message(message),
             Item::KeyedMessage(message, _) => {
                 let is_valid = message.target != Identity::Spawner
-                    && message.reply.is_some_and(|reply| reply.promise.shard == peer);
+                    && message
+                        .reply
+                        .is_some_and(|reply| reply.promise.shard == message.sender.shard);
                 require_condition(is_valid, || {
                     "a keyed message lacks a target or a reply".to_owned()
                 })?;
@@ -96,11 +98,10 @@ impl Kernel {
                 require_condition(holder.is_session(), || format!("{holder:?} is not a session"))
             }
             Item::Tree(component, change) => self.validate_tree_change(peer, *component, *change),
-            Item::SenderQuery(component, _) => {
-                require_condition(self.get_location(*component) == peer, || {
-                    format!("shard={peer} is not the host of component={component}")
-                })
-            }
+            Item::SenderQuery(_, id) => require_condition(id.host == peer, || {
+                format!("shard={peer} has sent the query of shard={}", id.host)
+            }),
+            Item::Move(component, signal) => self.validate_move_signal(peer, *component, signal),
             Item::CycleSearch(_)
             | Item::SenderAnswer(..)
             | Item::Round(_)
@@ -182,8 +183,13 @@ impl Kernel {
         check_method_name(&message.method)?;
         check_value_size(&message.arguments)?;
         match message.target {
+            // Only the home and the last host of a terminated component pass its messages on.
             Identity::Object(ObjectId { owner, .. }) | Identity::Admin(owner) => {
-                self.validate_shard(self.get_location(owner))?;
+                if owner.shard != self.shard
+                    && self.store.find_collected_exit(self.get_holder_id(owner)).is_none()
+                {
+                    self.validate_shard(self.get_location(owner))?;
+                }
             }
             Identity::Spawner => {}
             target => return Err(format!("{target:?} cannot receive a message")),

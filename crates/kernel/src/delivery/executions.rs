@@ -26,6 +26,13 @@ pub struct Executions {
 }
 
 impl Executions {
+    /// Whether a delivery of `component` has yielded, or waits for a slot.
+    pub fn has_delivery(&self, component: HolderId) -> bool {
+        self.yielded.contains_key(&component)
+            || self.discarded_lanes.contains_key(&component)
+            || self.has_reserved_slot(component)
+    }
+
     pub fn has_reserved_slot(&self, component: HolderId) -> bool {
         self.reserved.contains_key(&component)
     }

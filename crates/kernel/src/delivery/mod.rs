@@ -72,6 +72,9 @@ impl Kernel {
         } else {
             self.store.add_cost(DELIVERY_COST_NS);
             match self.scheduler.select_lane(component, class, reserved_lane) {
+                Lane::Admin if self.moves.is_stopped(component) => {
+                    self.scheduler.block_lane(component, Lane::Admin)
+                }
                 Lane::Admin if reserved_lane.is_none() && self.queue_spawn_for_slot(component) => {}
                 Lane::Admin => self.run_admin_request(component),
                 lane => self.dispatch_event(component, lane),
@@ -82,6 +85,9 @@ impl Kernel {
     }
 
     fn dispatch_event(&mut self, component: HolderId, selected_lane: Lane) {
+        if self.moves.is_stopped(component) {
+            return self.scheduler.block_lane(component, selected_lane);
+        }
         let row = self.store.get_component(component);
         let (module, incarnation, schemas) = (row.module, row.incarnation, row.schemas.clone());
         let lane = row.trapped_lane.unwrap_or(selected_lane);

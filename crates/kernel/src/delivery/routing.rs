@@ -1,7 +1,7 @@
 //! Takes a message to its target's queue, or disposes of one that cannot be delivered.
 
 use vatwork_abi::{Reason, Rejection, Value, codec::encode_value, truncate_causes};
-use vatwork_types::ShardId;
+use vatwork_types::{ComponentId, ShardId};
 
 use super::kernel_errors::mark_kernel_error;
 use crate::{
@@ -41,47 +41,59 @@ impl Kernel {
     /// Like [`Self::send_message`], for a message that no other one of its sender has to precede.
     pub(crate) fn route_message(&mut self, mut message: Box<Message>) {
         self.inline_service_arguments(&mut message);
-        let shard = match message.target {
+        match message.target {
             Identity::Promise(promise) => {
                 let receipt = message.get_receipt();
                 self.pipeline_message(promise, message);
                 if let Some(receipt) = receipt {
                     self.answer_receipt_query(promise, receipt.promise);
                 }
-                return;
             }
             Identity::Spawner if message.method == vatwork_abi::services::CANCEL_SPAWN => {
-                return self.answer_spawn_cancellation(message);
+                self.answer_spawn_cancellation(message);
             }
             Identity::Spawner => {
                 if message.sender.holder.is_session() {
                     self.queue_spawn_record(&message);
                 }
-                self.place_component(&message)
+                match self.place_component(&message) {
+                    Ok(shard) => self.send_to_shard(shard, message),
+                    Err(rejection) => self.return_to_sender(message, rejection),
+                }
             }
-            Identity::Admin(component) if message.sender.holder.is_session() => {
-                self.queue_admin_record(component, &message);
-                Ok(self.get_location(component))
+            target => {
+                let component = target.get_component().expect("target is an object");
+                if matches!(target, Identity::Admin(_)) && message.sender.holder.is_session() {
+                    self.queue_admin_record(component, &message);
+                }
+                self.send_to_host(component, message);
             }
-            target => Ok(self.get_location(target.get_component().expect("target is an object"))),
-        };
-        if let Ok(shard) = shard
-            && (shard != self.shard || message.forward_count > 0)
-        {
+        }
+    }
+
+    /// Sends `message`, whose target belongs to `component`, or holds it while that moves.
+    pub(crate) fn send_to_host(&mut self, component: ComponentId, message: Box<Message>) {
+        if let Some(message) = self.hold_message(component, message) {
+            self.send_to_shard(self.get_location(component), message);
+        }
+    }
+
+    /// `shard` hosts the target of `message`, or has been chosen for its spawn.
+    pub(crate) fn send_to_shard(&mut self, shard: ShardId, mut message: Box<Message>) {
+        if shard != self.shard || message.forward_count > 0 {
             self.report_message_location(&mut message, Location::HeldIn(shard));
+        } else if message.target.get_component().is_some_and(|callee| callee.shard != shard)
+            && let Some(reply) = message.reply.as_mut().filter(|reply| reply.promise.shard == shard)
+        {
+            // The record of a new call implies the callee's home.
+            self.report_location(reply, Location::HeldIn(shard));
         }
         // A spawn has a key of its own.
-        let claim = self.take_claim(&message).filter(|_| message.target != Identity::Spawner);
-        match (shard, claim) {
-            (Ok(shard), None) if shard == self.shard => self.receive_message(message),
-            (Ok(shard), None) => self.send_remote_message(shard, message),
-            (Ok(shard), Some(claim)) if shard == self.shard => {
-                self.receive_keyed_message(message, claim)
-            }
-            (Ok(shard), Some(claim)) => {
-                self.send_item(shard, Item::KeyedMessage(message, Box::new(claim)))
-            }
-            (Err(rejection), _) => self.return_to_sender(message, rejection),
+        match self.take_claim(&message).filter(|_| message.target != Identity::Spawner) {
+            None if shard == self.shard => self.receive_message(message),
+            None => self.send_remote_message(shard, message),
+            Some(claim) if shard == self.shard => self.receive_keyed_message(message, claim),
+            Some(claim) => self.send_item(shard, Item::KeyedMessage(message, Box::new(claim))),
         }
     }
 

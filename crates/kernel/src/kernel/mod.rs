@@ -29,6 +29,7 @@ use crate::{
     identity::HolderId,
     inspect::activity::ActivityMeter,
     lifecycle::{Lifecycle, sweeper::Sweeper},
+    moves::Moves,
     names::NameAllocator,
     ordering::Ordering,
     promises::{forwarding::Forwarding, settlements::Settlements},
@@ -69,6 +70,7 @@ pub struct Kernel {
     pub(crate) forwarding: Forwarding,
     pub(crate) ingress: Ingress,
     pub(crate) lifecycle: Lifecycle,
+    pub(crate) moves: Moves,
     pub(crate) ordering: Ordering,
     pub(crate) scheduler: Scheduler,
     pub(crate) sessions: Sessions,
@@ -108,6 +110,7 @@ impl Kernel {
         store.body_sharing = config.body_sharing;
         let is_new = store.load_table::<HeaderKey>().is_empty();
         store.load_table::<EpochFenceKey>();
+        store.load_routes();
         let header = store.get_header_mut();
         assert!(
             is_new || header.schema_version == SCHEMA_VERSION,
@@ -145,6 +148,7 @@ impl Kernel {
             forwarding: Forwarding::default(),
             ingress: Ingress::default(),
             lifecycle: Lifecycle::new(seed),
+            moves: Moves::default(),
             ordering: Ordering::default(),
             scheduler: Scheduler::default(),
             sessions: Sessions::default(),
@@ -180,6 +184,7 @@ impl Kernel {
         self.load_delayed_results();
         self.load_settlements();
         self.load_ordering();
+        self.load_moves();
         self.update_alarm_task();
         self.load_sweeps();
         self.load_exit_records();

@@ -58,6 +58,7 @@ impl Kernel {
             TaskKind::Garbage => self.run_garbage_step(),
             TaskKind::HeldTimers => self.run_held_timer_step(task.owner),
             TaskKind::Modules => self.run_module_step(),
+            TaskKind::Moves => self.run_move_step(),
             TaskKind::Rejections => self.run_rejection_step(),
             TaskKind::Requests => self.run_request_step(task.owner),
             TaskKind::RestoreHookScan => self.run_restore_hook_step(),

@@ -124,7 +124,7 @@ impl Kernel {
         Ok(())
     }
 
-    fn get_key_scope(&mut self, component: ComponentId) -> ComponentId {
+    pub(crate) fn get_key_scope(&mut self, component: ComponentId) -> ComponentId {
         self.store.get(KeyScopeKey(self.get_holder_id(component))).copied().unwrap_or(component)
     }
 

@@ -61,6 +61,7 @@ impl Kernel {
             (_, services::TERMINATE_TREE) => return self.run_tree_termination(component),
             (Status::Terminated { .. }, _) => Err(create_failure(&ServiceError::AlreadyTerminated)),
             (_, services::UPGRADE) => return self.prepare_upgrade(component),
+            (_, services::MOVE) => return self.run_move_request(component),
             (_, services::CANCEL_UPGRADE) => self.cancel_upgrade(component),
             (_, services::MIGRATE) => match (self.check_no_arguments(component))
                 .and_then(|()| self.refuse_if_obsolete(component))

@@ -203,15 +203,14 @@ impl Kernel {
         if self.store.get(ComponentKey(component)).is_none() {
             return;
         }
-        if self.is_exit_record_used(component) {
+        if self.is_exit_record_used(component) || self.postpone_foreign_collection(component) {
             *self.store.get_slot(ParkedExitKey(component)) = Some(());
             return;
         }
         // An exit from before format version 4 has no such row yet.
         self.store_rollout_exit(component, false);
         let is_private = matches!(self.get_proof(component), Identity::PrivateProof(_));
-        let bits = self.store.get_slot(ExitBits::get_key(component)).get_or_insert_default();
-        bits.record_exit(component, CollectedExit { is_private });
+        self.record_exit_bits(component, is_private);
         self.remove_tree_member(component);
         let last_sequence =
             self.store.remove(UsageKey(component)).map_or(0, |usage| usage.last_log_sequence);
@@ -223,5 +222,11 @@ impl Kernel {
         self.activity.remove_component(component);
         self.store.delete(HistoryKey(component));
         self.store.delete(ComponentKey(component));
+        self.remove_last_route(self.get_component_id(component));
+    }
+
+    pub(crate) fn record_exit_bits(&mut self, component: HolderId, is_private: bool) {
+        let bits = self.store.get_slot(ExitBits::get_key(component)).get_or_insert_default();
+        bits.record_exit(component, CollectedExit { is_private });
     }
 }

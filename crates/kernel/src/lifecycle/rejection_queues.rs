@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use vatwork_abi::Reason;
-use vatwork_types::ComponentId;
+use vatwork_types::{ComponentId, ShardId};
 
 use super::rejections::RejectionPage;
 use crate::{
@@ -26,9 +26,10 @@ use crate::{
 const PROMISES_PER_STEP: usize = 16;
 const TASK: Task = Task::for_shard(TaskKind::Rejections, WorkClass::Retry);
 
-/// The upgraded components that have a queue here, in the order of their next turns.
+/// The upgraded components that have a queue here, in the order of their next turns. Each comes with the shard that
+/// gets its receipts, because a waiter's shard need not know its route.
 #[derive(Default)]
-pub struct RejectionQueues(VecDeque<ComponentId>);
+pub struct RejectionQueues(VecDeque<(ComponentId, ShardId)>);
 
 impl RejectionQueues {
     pub fn get_count(&self) -> u64 {
@@ -39,12 +40,12 @@ impl RejectionQueues {
 impl Kernel {
     pub(super) fn load_rejection_queues(&mut self) {
         for RejectionQueueKey(component) in self.store.load_table() {
-            self.sweeper.rejection_queues.0.push_back(component);
+            self.sweeper.rejection_queues.0.push_back((component, self.get_location(component)));
             self.wake_task(TASK);
         }
     }
 
-    pub(crate) fn queue_rejections(&mut self, page: RejectionPage) {
+    pub(crate) fn queue_rejections(&mut self, host: ShardId, page: RejectionPage) {
         let component = page.component;
         if let Some(pages) = self.store.get(RejectionQueueKey(component)) {
             let last_key = RejectionPageKey(component, pages.end - 1);
@@ -55,7 +56,7 @@ impl Kernel {
                 return last.promises.extend(page.promises);
             }
         } else {
-            self.sweeper.rejection_queues.0.push_back(component);
+            self.sweeper.rejection_queues.0.push_back((component, host));
             self.wake_task(TASK);
         }
         let pages = self.store.get_slot(RejectionQueueKey(component)).get_or_insert_default();
@@ -65,16 +66,16 @@ impl Kernel {
 
     pub(crate) fn run_rejection_step(&mut self) -> TaskState {
         self.run_feeder_step(|kernel| {
-            if let Some(component) = kernel.sweeper.rejection_queues.0.pop_front() {
-                let page = kernel.pop_rejections(component);
-                kernel.apply_rejections(page);
+            if let Some((component, host)) = kernel.sweeper.rejection_queues.0.pop_front() {
+                let page = kernel.pop_rejections(component, host);
+                kernel.apply_rejections(host, page);
             }
             TaskState::from_readiness(kernel.sweeper.rejection_queues.get_count() > 0)
         })
     }
 
     /// Also gives `component` another turn, unless its queue ends.
-    fn pop_rejections(&mut self, component: ComponentId) -> RejectionPage {
+    fn pop_rejections(&mut self, component: ComponentId, host: ShardId) -> RejectionPage {
         let queue_key = RejectionQueueKey(component);
         let mut pages = self.store.get(queue_key.clone()).expect("queue has a row").clone();
         let page_key = RejectionPageKey(component, pages.start);
@@ -89,19 +90,20 @@ impl Kernel {
             self.store.delete(queue_key);
         } else {
             *self.store.get_slot(queue_key) = Some(pages);
-            self.sweeper.rejection_queues.0.push_back(component);
+            self.sweeper.rejection_queues.0.push_back((component, host));
         }
         popped
     }
 
     fn apply_rejections(
         &mut self,
+        host: ShardId,
         RejectionPage { component, incarnation, promises }: RejectionPage,
     ) {
         // A local component's window also paces the fan-outs of these promises.
-        let local_holder = self.find_local_holder(component);
+        let local_holder = (host == self.shard).then(|| self.get_holder_id(component));
         self.channels.set_producer(local_holder.unwrap_or(HolderId::KERNEL));
-        let (host, count) = (self.get_location(component), promises.len() as u64);
+        let count = promises.len() as u64;
         let holder = HolderId::from_component(host, component);
         for promise in promises {
             let reason =

@@ -209,7 +209,7 @@ impl Kernel {
         let holder = self.get_holder_id(page.component);
         self.record_rejections(holder, shard, page.promises.len() as u64);
         match shard == self.shard {
-            true => self.queue_rejections(page),
+            true => self.queue_rejections(shard, page),
             false => self.send_item(shard, Item::Rejections(Box::new(page))),
         }
     }

@@ -24,6 +24,7 @@ const UNKNOWN_END: u64 = u64::MAX;
 
 impl Kernel {
     pub(crate) fn terminate_component(&mut self, component: HolderId, reason: String) {
+        self.abort_move(component, "the component has terminated");
         self.set_status(component, Status::Terminated { reason, has_proof: false });
         let incarnation = self.store.get_component(component).incarnation;
         self.record_final_traps(component, incarnation);
@@ -56,6 +57,7 @@ impl Kernel {
         if !self.flush_exit(component)
             || self.forwarding.get_first_promise(sender).is_some()
             || self.settlements.has_groups(component)
+            || self.has_held_messages(sender)
         {
             job.unacknowledged.clear();
             return AcknowledgementStatus::Awaited;
@@ -114,7 +116,8 @@ impl Kernel {
         self.end_ordering(holder, true);
         self.scheduler.wake_component(holder);
         let component = self.get_component_id(holder);
-        let proof = Value::from_slot(self.get_proof(holder));
-        self.settle_promise(PromiseId::from_monitored(component), Ok(proof));
+        let proof = self.get_proof(holder);
+        self.report_exit_to_home(component, proof);
+        self.settle_promise(PromiseId::from_monitored(component), Ok(Value::from_slot(proof)));
     }
 }

@@ -54,6 +54,29 @@ impl Kernel {
         self.discard_flushes(component);
     }
 
+    /// Whether this shard has every tree node, location and dependency, which a move relies on.
+    pub(crate) fn has_complete_ordering(&mut self) -> bool {
+        self.ordering.switch_scan.is_none() && self.is_registration_finished()
+    }
+
+    /// Forgets the volatile state of the flushes and timers of `component`, whose rows are about to be exported.
+    pub(crate) fn unload_ordering(&mut self, component: HolderId) {
+        self.fix_proof_kind(component);
+        self.unload_timers(component);
+        self.end_timer_flushes(component);
+        self.discard_flushes(component);
+        self.ordering.proofs.remove_component(component);
+        self.ordering.held_results.remove_component(component);
+    }
+
+    /// Follows the import of the rows of `component`, and the loading of its lanes. Its waiting events begin further
+    /// flushes, as they do under a new leader. Repeating the call is harmless.
+    pub(crate) fn load_imported_ordering(&mut self, component: HolderId) {
+        self.record_imported_dependencies(component);
+        self.load_imported_results(component);
+        self.load_imported_timers(component);
+    }
+
     /// Says what a proof, an ordered timer or the exit of `component` waits for.
     pub(crate) fn describe_wait(&mut self, component: HolderId) -> Option<String> {
         (self.describe_sender_flush(component))

@@ -97,16 +97,24 @@ impl Kernel {
         }
     }
 
+    /// Stores what only this shard can derive from the epoch of `component`.
+    pub(super) fn fix_proof_kind(&mut self, component: HolderId) {
+        if self.predates_ordering(component.epoch) {
+            *self.store.get_slot(DeciderKey(component)) = Some(());
+        }
+    }
+
     /// The proof of a terminated `component`.
     pub(crate) fn get_proof(&mut self, component: HolderId) -> Identity {
         let id = self.get_component_id(component);
-        match self.store.get(DeciderKey(component)).is_some()
-            || self.store.find_collected_exit(component).is_some_and(|exit| !exit.is_private)
-            || self.predates_ordering(component.epoch)
-        {
-            true => Identity::Proof(id),
-            false => Identity::PrivateProof(id),
-        }
+        let is_private = match self.store.find_collected_exit(component) {
+            Some(exit) => exit.is_private,
+            None => {
+                self.store.get(DeciderKey(component)).is_none()
+                    && !self.predates_ordering(component.epoch)
+            }
+        };
+        if is_private { Identity::PrivateProof(id) } else { Identity::Proof(id) }
     }
 }
 

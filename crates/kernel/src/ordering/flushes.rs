@@ -41,7 +41,8 @@ const MAX_PROBE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum FlushKind {
-    /// The watches whose promises have settled in this shard. It sends nothing.
+    /// The watches whose promises have settled in this shard. It sends nothing, unless the component has moved away
+    /// from the records of its own calls: it then includes every watch of another shard's promise.
     SettledWatches,
     /// All watches, except monitors.
     Watches,
@@ -174,7 +175,12 @@ impl Kernel {
         ticket.0.end.update(|end| end.or(Some(FlushEnd { number_end, time })));
     }
 
+    fn may_have_moved(&self, component: HolderId) -> bool {
+        self.store.routes.find_route(self.get_component_id(component)).is_some()
+    }
+
     fn is_flush_empty(&mut self, component: HolderId, kind: FlushKind) -> bool {
+        let has_moved = kind == FlushKind::SettledWatches && self.may_have_moved(component);
         let index = self.ordering.watches.find_index(component).filter(|index| index.is_complete());
         match (kind, index) {
             (FlushKind::Dependencies, _) => {
@@ -183,6 +189,11 @@ impl Kernel {
             }
             (_, None) => !self.has_watchers(component),
             (FlushKind::Watches, Some(index)) => !index.has_watches(),
+            (FlushKind::SettledWatches, Some(index))
+                if has_moved && index.has_remote_watches(self.shard) =>
+            {
+                false
+            }
             (FlushKind::SettledWatches, Some(index)) => {
                 let queued_promises = self.settlements.iter_queued_promises();
                 !index.has_watches()
@@ -217,6 +228,13 @@ impl Kernel {
             self.scheduler.release_lane(component, lane);
         }
         self.resume_held_timers(component);
+    }
+
+    /// `component` has arrived from another shard, perhaps with dependencies.
+    pub(super) fn record_imported_dependencies(&mut self, component: HolderId) {
+        if component.epoch == self.names.get_epoch() {
+            self.ordering.flushes.dependent_components.insert(component);
+        }
     }
 
     /// Sends every probe again, because a shard that has lost its state may have had it.
@@ -318,7 +336,10 @@ impl Kernel {
         }
         self.store.add_cost(100 * PAGE_LENGTH as u64);
         for (promise, subscriber_end) in promises {
-            if kind != FlushKind::SettledWatches || self.settlements.is_queued(promise) {
+            if kind != FlushKind::SettledWatches
+                || self.settlements.is_queued(promise)
+                || (promise.shard != self.shard && self.may_have_moved(component))
+            {
                 self.await_promise(component, kind, promise, subscriber_end);
             }
         }

@@ -4,7 +4,7 @@
 //! same events, so the head of a lane never holds a notification that could run.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ops::Bound::{Excluded, Included},
 };
 
@@ -62,13 +62,25 @@ pub struct HeldResults {
     entries: BTreeSet<(HolderId, Source, u64, Lane)>,
     next_number: u64,
     /// The results before this number arrived under an earlier leader.
-    pub inherited_end: u64,
+    inherited_end: u64,
+    /// The same for each component that has arrived with held results, until it has none.
+    imported_ends: BTreeMap<HolderId, u64>,
 }
 
 impl HeldResults {
     /// Every held result so far has a number below this.
     pub fn get_number_end(&self) -> u64 {
         self.next_number
+    }
+
+    /// The results of `component` before this number arrived under an earlier leader or in another shard.
+    pub fn get_inherited_end(&self, component: HolderId) -> u64 {
+        self.imported_ends.get(&component).copied().unwrap_or(self.inherited_end)
+    }
+
+    pub(super) fn remove_component(&mut self, component: HolderId) {
+        self.entries.retain(|entry| entry.0 != component);
+        self.imported_ends.remove(&component);
     }
 
     /// The numbers and lanes of the results from `source` before `number_end`, oldest first.
@@ -143,6 +155,16 @@ impl Kernel {
         results.inherited_end = results.next_number;
     }
 
+    pub(super) fn load_imported_results(&mut self, component: HolderId) {
+        let results = &mut self.ordering.held_results;
+        for (HeldResultKey(_, lane, _), result) in
+            self.store.scan_prefix::<HeldResultKey>(component)
+        {
+            results.insert_result(component, lane, &result);
+            results.imported_ends.insert(component, results.next_number);
+        }
+    }
+
     /// Appends the notification `event`, which has results from `sources`, to the held `lane`.
     pub(super) fn hold_notification(
         &mut self,
@@ -171,6 +193,9 @@ impl Kernel {
                     result.number,
                     lane,
                 ));
+            }
+            if !self.has_held_results(component) {
+                self.ordering.held_results.imported_ends.remove(&component);
             }
         }
     }

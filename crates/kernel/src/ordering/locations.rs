@@ -2,7 +2,7 @@
 //!
 //! Invariant: the resolver is at the record's location or on its way there, or else the shard that had it there has
 //! sent a later report. A shard reports when it sends a resolver to another shard, stores it behind a promise, or
-//! forwards a pipelined call. A record without a report implies the shard of its callee, or else its own, so an
+//! forwards a pipelined call. A record without a report implies the home of its callee, or else its own, so an
 //! ordinary call stores and sends nothing.
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,6 @@ use crate::{
     Kernel,
     channels::frame::Item,
     identity::{Identity, Message, PromiseId, Resolver},
-    location::get_location,
     storage::{rows::Promise, schema::PromiseKey},
 };
 
@@ -84,7 +83,7 @@ impl Promise {
 
     /// The location of this record of `promise` until its first report.
     pub fn get_implied_location(&self, promise: PromiseId) -> Location {
-        Location::HeldIn(self.callee.map_or(promise.shard, get_location))
+        Location::HeldIn(self.callee.map_or(promise.shard, |callee| callee.shard))
     }
 }
 
@@ -132,7 +131,7 @@ impl Kernel {
             })
     }
 
-    fn send_report(&mut self, promise: PromiseId, report: LocationReport) {
+    pub(crate) fn send_report(&mut self, promise: PromiseId, report: LocationReport) {
         match promise.shard == self.shard {
             true => self.store_location(promise, report),
             false => self.send_item(promise.shard, Item::Location(promise, report)),

@@ -166,7 +166,16 @@ impl Kernel {
             return answer(false);
         }
         if let Some(component) = promise.get_monitored() {
-            return answer(self.get_monitor_outcome(component).is_some());
+            // The proof of a component that has moved can be on its way from the host, even an unknown one.
+            let shard = self.get_location(component);
+            return match self.get_monitor_outcome(component).is_some()
+                || !self.store.routes.get_route(component).is_open()
+            {
+                false if shard != self.shard && !probe.passed_shards.contains(&shard) => {
+                    Leg::Holder(RoundTrip { shard, creator: HolderId::KERNEL })
+                }
+                is_decided => answer(is_decided),
+            };
         }
         let Some(row) = self.store.get(PromiseKey(promise)) else { return answer(true) };
         if row.outcome.is_some() {

@@ -66,6 +66,15 @@ pub struct ProofOrder {
     admin_deadlines: FxHashMap<HolderId, MonotonicTime>,
 }
 
+impl ProofOrder {
+    pub(super) fn remove_component(&mut self, component: HolderId) {
+        self.flushes.retain(|(holder, _), _| *holder != component);
+        self.held_result_ends.retain(|(holder, _), _| *holder != component);
+        self.notification_ends.remove(&component);
+        self.admin_deadlines.remove(&component);
+    }
+}
+
 /// What no delivery of the waiting component can end.
 pub enum Wait {
     Flush(FlushTicket),
@@ -211,14 +220,16 @@ impl Kernel {
         lanes.find(|lane| self.store.get(LaneKey(component, *lane)).is_some())
     }
 
-    /// Returns `None` while an event with `proofs` waits for final messages.
+    /// Returns `None` while an event with `proofs` waits for final messages, or for the end of a move.
     fn request_proof_flush(
         &mut self,
         component: HolderId,
         proofs: &Proofs,
         is_arriving: bool,
     ) -> Option<FlushTicket> {
-        if self.find_final_messages(component, &proofs.components).is_some() {
+        if self.moves.is_stopped(component)
+            || self.find_final_messages(component, &proofs.components).is_some()
+        {
             return None;
         }
         let watcher = proofs.watcher.and_then(|name| self.store.get(WatcherKey(component, name)));
@@ -483,7 +494,7 @@ impl Kernel {
     ) -> impl Iterator<Item = (Lane, Dependency)> {
         let held_results = &self.ordering.held_results;
         let end = self.ordering.proofs.held_result_ends.get(&(component, position));
-        let end = end.copied().unwrap_or(held_results.inherited_end);
+        let end = end.copied().unwrap_or(held_results.get_inherited_end(component));
         let own_result = self.store.get(HeldResultKey(component, lane, index));
         let iter_results = move |source, create_dependency: fn(_) -> Dependency| {
             // Results from one source keep their order of arrival.

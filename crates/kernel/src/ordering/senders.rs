@@ -1,8 +1,8 @@
 //! The flush of senders: brings to a component's inbox every message that had been sent to it when the flush began.
 //!
-//! The host queries its children in the [reference tree](super::reference_tree), and once each shard that an
-//! answer names. A shard answers with its children, behind its own messages for the component: those in the
-//! channel, in flow queues, and in fulfilled promises. A flush is volatile, and a new leader begins another. A
+//! The host queries the home, its own children in the [reference tree](super::reference_tree), and once each shard that
+//! an answer names. A shard answers with its children, behind its own messages for the component: those in the
+//! channel, in flow queues, held for a move, and in fulfilled promises. A flush is volatile, and a new leader begins another. A
 //! query is durable until it is answered.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,9 +20,11 @@ use crate::{
 
 const QUERY_TASK: Task = Task::for_shard(TaskKind::SenderQueries, WorkClass::Foreground);
 
-/// Unique within a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SenderFlushId {
+    pub host: ShardId,
+    /// Of the component's route, which orders the queries of different hosts.
+    version: u64,
     epoch: u64,
     counter: u64,
 }
@@ -45,14 +47,30 @@ pub struct SenderFlushes {
 impl Kernel {
     /// Replaces a running flush of `component`. Its end resumes the component's timers, unless it needs no query.
     pub(super) fn begin_sender_flush(&mut self, component: HolderId) {
+        let component_id = self.get_component_id(component);
+        let (host, version) = (self.shard, self.store.routes.get_route(component_id).version);
         let senders = &mut self.ordering.sender_flushes;
         senders.flush_count += 1;
-        let id = SenderFlushId { epoch: self.names.get_epoch(), counter: senders.flush_count };
+        let id = SenderFlushId {
+            host,
+            version,
+            epoch: self.names.get_epoch(),
+            counter: senders.flush_count,
+        };
         let flush = Flush { id, queried_shards: BTreeSet::new(), awaited_shards: BTreeSet::new() };
         senders.flushes.remove(&component);
-        let mut shards = self.list_tree_children(self.get_component_id(component));
-        shards.extend(self.list_unregistered_shards(component));
+        let mut shards = self.list_sending_children(component_id);
+        shards.push(component_id.shard);
         self.query_senders(component, flush, shards);
+    }
+
+    /// The shards that can send to `component` through this one, or that have yet to register with its home.
+    fn list_sending_children(&mut self, component: ComponentId) -> Vec<ShardId> {
+        let mut shards = self.list_tree_children(component);
+        if component.shard == self.shard {
+            shards.extend(self.list_unregistered_shards(self.get_holder_id(component)));
+        }
+        shards
     }
 
     /// A shard whose answer the running flush of `component` awaits. `None` if none is running.
@@ -122,7 +140,11 @@ impl Kernel {
 
     /// A host runs one flush of `component` at a time, so this query replaces an unanswered one.
     pub(super) fn receive_sender_query(&mut self, component: ComponentId, id: SenderFlushId) {
-        *self.store.get_slot(SenderQueryKey(component)) = Some(id);
+        let slot = self.store.get_slot(SenderQueryKey(component));
+        if slot.is_some_and(|unanswered| unanswered.version > id.version) {
+            return;
+        }
+        *slot = Some(id);
         let cascade_end = self.settlements.seal_origins();
         self.ordering.sender_flushes.cascade_ends.insert(component, cascade_end);
         self.answer_sender_query(component, cascade_end);
@@ -135,20 +157,24 @@ impl Kernel {
         TaskState::Idle
     }
 
-    /// Does nothing while a cascade before `cascade_end` can forward a message to `component`.
+    /// This shard holds no more messages for `component`.
+    pub(crate) fn resume_sender_query(&mut self, component: ComponentId) {
+        if self.ordering.sender_flushes.cascade_ends.contains_key(&component) {
+            self.wake_task(QUERY_TASK);
+        }
+    }
+
+    /// Does nothing while a message for `component` is held, or a cascade before `cascade_end` can forward one.
     fn answer_sender_query(&mut self, component: ComponentId, cascade_end: u64) {
-        if self.await_forwarded_messages(QUERY_TASK, component, cascade_end) {
+        if self.await_forwarded_messages(QUERY_TASK, component, cascade_end)
+            || self.is_route_held(component)
+        {
             return;
         }
         self.ordering.sender_flushes.cascade_ends.remove(&component);
         let id = self.store.remove(SenderQueryKey(component)).expect("query has a row");
-        let holder = HolderId::from_component(self.get_location(component), component);
-        let children = self.list_tree_children(component);
-        let answer = Item::SenderAnswer(holder, id, children);
-        self.send_behind_flows(
-            self.get_location(component),
-            Destination::Component(holder),
-            answer,
-        );
+        let holder = HolderId::from_component(id.host, component);
+        let answer = Item::SenderAnswer(holder, id, self.list_sending_children(component));
+        self.send_behind_flows(id.host, Destination::Component(holder), answer);
     }
 }

@@ -11,7 +11,7 @@ use std::{
 
 use rustc_hash::FxHashMap;
 use vatwork_abi::LocalName;
-use vatwork_types::{ComponentId, MonotonicTime};
+use vatwork_types::{ComponentId, MonotonicTime, ShardId};
 
 use super::flushes::get_flush_task;
 use crate::{
@@ -65,6 +65,12 @@ impl WatchIndex {
 
     pub fn has_watches(&self) -> bool {
         !self.watches.is_empty()
+    }
+
+    /// Whether the record of a watched promise is outside `shard`.
+    pub fn has_remote_watches(&self, shard: ShardId) -> bool {
+        let ends = [self.watches.first_key_value(), self.watches.last_key_value()];
+        ends.into_iter().flatten().any(|((promise, _), _)| promise.shard != shard)
     }
 
     /// The watches from `start` on, each with its number.

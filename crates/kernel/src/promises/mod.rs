@@ -77,7 +77,13 @@ impl Kernel {
         &mut self,
         component: ComponentId,
     ) -> Option<Outcome<Identity>> {
-        let holder = self.find_local_holder(component)?;
+        // The home of a component that has moved has its exit bits, once it has a proof.
+        let holder = self.get_holder_id(component);
+        if self.get_location(component) != self.shard
+            && (component.shard != self.shard || self.store.find_collected_exit(holder).is_none())
+        {
+            return None;
+        }
         let Some(row) = self.store.find_component(holder) else {
             return Some(Err(self.reject_absent_component(component)));
         };

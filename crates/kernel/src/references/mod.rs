@@ -16,10 +16,10 @@ use crate::{
     Kernel,
     channels::frame::Item,
     identity::{Identity, ObjectId, iter_outcome_slots},
-    location::get_location,
     names::is_root,
     references::table::is_name_counted,
     storage::{
+        routes::Routes,
         rows::{Promise, RemoteObject, adjust_count},
         schema::{EntryKey, PromiseKey, RemoteObjectKey},
     },
@@ -39,9 +39,9 @@ pub fn is_counted(identity: &Identity) -> bool {
 
 impl Identity {
     /// The key of the row in which `shard` counts this identity, if it is another shard's object.
-    pub fn to_remote_key(self, shard: ShardId) -> Option<RemoteObjectKey> {
+    pub fn to_remote_key(self, shard: ShardId, routes: &Routes) -> Option<RemoteObjectKey> {
         let Self::Object(object) = self else { return None };
-        (get_location(object.owner) != shard && !is_root(object.name))
+        (routes.get_host(object.owner) != shard && !is_root(object.name))
             .then_some(RemoteObjectKey(object))
     }
 }
@@ -139,7 +139,9 @@ impl Kernel {
     pub(crate) fn adopt_slots(&mut self, source: ShardId, item: &Item) {
         if item.iter_slots().nth(MIN_PREFETCHED_SLOT_COUNT - 1).is_some() {
             // Objects that were created together have adjacent keys.
-            let keys = item.iter_slots().filter_map(|slot| slot.to_remote_key(self.shard));
+            let keys = item
+                .iter_slots()
+                .filter_map(|slot| slot.to_remote_key(self.shard, &self.store.routes));
             self.store.prefetch_absence(&Vec::from_iter(keys));
         }
         item.iter_slots().for_each(|slot| self.adopt_identity(source, slot));

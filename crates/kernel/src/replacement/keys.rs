@@ -81,7 +81,9 @@ impl RetainedKeys {
         keys.retain_rows(stale_replica, |SessionOpenersKey(session), _| session);
         visit_rows(stale_replica, |key @ AlarmKey(_, _, session, _), alarm| {
             let is_retained = match alarm {
-                Alarm::RemoveUsedKey(..) | Alarm::RemoveSpawnKey(..) => true,
+                Alarm::RemoveUsedKey(..)
+                | Alarm::RemoveSpawnKey(..)
+                | Alarm::ReviewExitRecord(_) => true,
                 Alarm::ExpireResult(id) if !is_repeatable(&id) => false,
                 _ => keys.sessions.contains_key(&session),
             };

@@ -41,6 +41,8 @@ pub enum TaskKind {
     /// Due timers that may have to follow a settlement or a deferred segment.
     HeldTimers,
     Modules,
+    /// Advances the moves from this shard and into it, and sends released messages.
+    Moves,
     /// Registers references, closes idle pairs and removes unneeded nodes.
     ReferenceTrees,
     /// Applies the queued rejections of upgrades.

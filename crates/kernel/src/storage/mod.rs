@@ -14,6 +14,7 @@ mod key_filter;
 #[cfg(test)]
 mod pins;
 pub mod reference_counts;
+pub mod routes;
 pub mod rows;
 pub mod schema;
 
@@ -89,6 +90,7 @@ pub struct Store {
     pub empty_ranges: empty_ranges::EmptyRanges,
     pub inbox_bypass: InboxBypass,
     pub key_filters: KeyFilters,
+    pub routes: routes::Routes,
     pub body_sharing: BodySharing,
     /// The total of [`Self::count_copy`], now and when every change was last encoded.
     copied_bytes: u64,
@@ -108,6 +110,7 @@ impl Store {
             backend: Backend::new(Overlay::new(reader)),
             collected_component: Component::from_exit_reason("its exit record has been collected"),
             key_filters: KeyFilters::default(),
+            routes: Default::default(),
             body_sharing: BodySharing::default(),
             copied_bytes: 0,
             encoded_copied_bytes: 0,
@@ -226,6 +229,15 @@ impl Store {
             true
         });
         rows.expect("an unbounded scan is complete")
+    }
+
+    /// All rows with `prefix`, whose number must follow a backlog of work. They bypass the cache.
+    pub fn scan_prefix<K: Key>(&mut self, prefix: impl KeyPart) -> Vec<(K, K::Row)> {
+        let (mut range, mut rows) = (KeyRange::from_prefix::<K>(prefix), Vec::new());
+        while !range.is_empty() {
+            rows.append(&mut self.scan_page(&mut range, usize::MAX));
+        }
+        rows
     }
 
     /// Returns `None` and leaves `range` unchanged if `scan` returns false.

@@ -1,4 +1,4 @@
-//! Counts the references to other shards' components in queues, promises and dead letters.
+//! Counts the references to the components of other homes in queues, promises and dead letters.
 //!
 //! Invariant: the count of a component is the number of its references in the rows of
 //! [`COUNTED_TAGS`] that precede the cursor and are not dirty. The cache subtracts a row when it
@@ -14,17 +14,22 @@ use vatwork_types::{ComponentId, ShardId};
 use super::{
     Key, KeyRange, Store,
     rows::{Event, Promise, StoredDeadLetter},
-    schema::{DeadLetterKey, EventKey, FlowItemKey, PipelinedKey, PromiseKey},
+    schema::{DeadLetterKey, EventKey, FlowItemKey, HeldMessageKey, PipelinedKey, PromiseKey},
 };
 use crate::{
     channels::frame::Item,
     identity::{Identity, Message, iter_outcome_slots},
-    location::find_holder,
 };
 
 /// With `import_names`, these are all tables from which a reference can reach a sender.
-const COUNTED_TAGS: [u8; 5] =
-    [DeadLetterKey::TAG, PromiseKey::TAG, PipelinedKey::TAG, EventKey::TAG, FlowItemKey::TAG];
+const COUNTED_TAGS: [u8; 6] = [
+    DeadLetterKey::TAG,
+    PromiseKey::TAG,
+    PipelinedKey::TAG,
+    EventKey::TAG,
+    FlowItemKey::TAG,
+    HeldMessageKey::TAG,
+];
 const PAGE_ROW_COUNT: usize = 64;
 
 pub const fn is_counted_table<K: Key>() -> bool {
@@ -77,7 +82,7 @@ impl ReferenceCounts {
             return;
         }
         visit_references::<K>(row, |component| {
-            if find_holder(self.shard, component).is_none() {
+            if component.shard != self.shard {
                 let count = self.counts.entry(component).or_default();
                 *count = count.checked_add_signed(delta).expect("a counted row is unchanged");
                 if *count == 0 {
@@ -104,7 +109,8 @@ impl Store {
             PromiseKey::TAG => self.count_page::<PromiseKey>(cursor),
             PipelinedKey::TAG => self.count_page::<PipelinedKey>(cursor),
             EventKey::TAG => self.count_page::<EventKey>(cursor),
-            _ => self.count_page::<FlowItemKey>(cursor),
+            FlowItemKey::TAG => self.count_page::<FlowItemKey>(cursor),
+            _ => self.count_page::<HeldMessageKey>(cursor),
         }
         false
     }
@@ -128,6 +134,7 @@ impl Store {
         self.flush_table::<PipelinedKey>();
         self.flush_table::<EventKey>();
         self.flush_table::<FlowItemKey>();
+        self.flush_table::<HeldMessageKey>();
         let counts = self.backend.reference_counts.as_ref();
         &counts.filter(|counts| counts.cursor.is_none()).expect("all rows are counted").counts
     }

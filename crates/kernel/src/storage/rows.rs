@@ -330,6 +330,7 @@ pub enum Alarm {
     RemoveExpiredKeys(Box<KeyRange>),
     RemoveUsedKey(ComponentId, vatwork_types::keys::KeyHash),
     RemoveSpawnKey(HolderId, String),
+    ReviewExitRecord(HolderId),
 }
 
 /// A FIFO queue within a component's inbox.

@@ -362,6 +362,13 @@ define_tables! {
     223 Resident Stays sender_queries: SenderQueryKey(component: ComponentId)
         => crate::ordering::senders::SenderFlushId;
 
+    /// The route of each component that has had a hold, in the shards of its reference tree. Each leader has a copy.
+    70 Lazy Stays routes: RouteKey(component: ComponentId) => super::routes::Route;
+    /// This shard's messages for a component that is moving. Each has the local counts of its target and slots.
+    71 Lazy Stays held_messages: HeldMessageKey(component: ComponentId, index: u64) => Box<Message>;
+    /// The components whose images have begun to arrive.
+    72 Lazy Stays arrivals: ArrivalKey(component: ComponentId) => crate::moves::Arrival;
+
     /// The non-empty flow queues.
     52 Resident Drained flows: FlowKey(sender: HolderId, peer: ShardId, destination: Destination)
         => FlowQueue;

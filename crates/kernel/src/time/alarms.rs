@@ -160,6 +160,7 @@ impl Kernel {
             Some(Alarm::RemoveExpiredKey(key)) => self.check_expired_key(holder, key),
             Some(Alarm::RemoveUsedKey(scope, hash)) => self.remove_used_key(scope, hash),
             Some(Alarm::RemoveSpawnKey(component, key)) => self.remove_spawn_key(component, key),
+            Some(Alarm::ReviewExitRecord(component)) => self.review_exit_record(component),
             Some(Alarm::RemoveExpiredKeys(range)) => self.remove_expired_keys(holder, *range),
             Some(Alarm::NotifyWatcher | Alarm::NotifyWatcherWithoutFlush) | None => {}
         }

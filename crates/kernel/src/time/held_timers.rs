@@ -30,12 +30,19 @@ pub struct HeldTimers {
     snapshots: FxHashMap<(HolderId, bool), (Snapshot, u64)>,
 }
 
+impl HeldTimers {
+    pub(super) fn remove_component(&mut self, component: HolderId) {
+        self.queues.remove(&component);
+        self.snapshots.retain(|(holder, _), _| *holder != component);
+    }
+}
+
 fn get_timer_task(component: HolderId) -> Task {
     Task::new(TaskKind::HeldTimers, component, WorkClass::Foreground)
 }
 
 impl Kernel {
-    pub(super) fn wake_timer_task(&mut self, component: HolderId) {
+    pub(crate) fn wake_timer_task(&mut self, component: HolderId) {
         self.wake_task(get_timer_task(component));
     }
 
@@ -76,6 +83,10 @@ impl Kernel {
     }
 
     pub(crate) fn run_held_timer_step(&mut self, component: HolderId) -> TaskState {
+        // The end of a move wakes this task, once this shard's held messages are in the inbox.
+        if self.moves.is_stopped(component) {
+            return TaskState::Idle;
+        }
         if !self.alarms.held_timers.queues.contains_key(&component)
             && self.review_due_timers(component)
         {

@@ -33,6 +33,16 @@ struct InboxOrder {
 #[derive(Default)]
 pub struct TimerOrder(FxHashMap<(HolderId, Lane), InboxOrder>);
 
+impl TimerOrder {
+    pub(super) fn remove_component(&mut self, component: HolderId) {
+        TIMER_LANES.into_iter().for_each(|lane| _ = self.0.remove(&(component, lane)));
+    }
+
+    fn add_mark(&mut self, id: (HolderId, Lane), timer_index: u64, (lane, index): (Lane, u64)) {
+        self.0.entry(id).or_default().prerequisites.insert((timer_index, lane, index));
+    }
+}
+
 fn precedes_timer_lane(lane: Lane, timer_lane: Lane) -> bool {
     lane.precedes_timers() || (lane.has_timers() && lane != timer_lane)
 }
@@ -77,8 +87,30 @@ impl Kernel {
             marks.push(((component, Lane::UnorderedTimers), timer_index, lane, index));
         }
         for (id, timer_index, lane, index) in marks {
-            let order = self.alarms.timer_order.0.entry(id).or_default();
-            order.prerequisites.insert((timer_index.expect("row was just loaded"), lane, index));
+            self.alarms.timer_order.add_mark(
+                id,
+                timer_index.expect("row was just loaded"),
+                (lane, index),
+            );
+        }
+    }
+
+    /// The lanes of `component` must be loaded.
+    pub(super) fn load_imported_timer_order(&mut self, component: HolderId) {
+        for lane in TIMER_LANES {
+            if self.store.get_lane_length(component, lane) > 0 {
+                self.begin_timer_order(component, lane);
+            }
+        }
+        let order = &mut self.alarms.timer_order;
+        for (TimerPrerequisiteKey(_, lane, index), timer_index) in self.store.scan_prefix(component)
+        {
+            order.add_mark((component, Lane::Timers), timer_index, (lane, index));
+        }
+        for (UnorderedPrerequisiteKey(_, lane, index), timer_index) in
+            self.store.scan_prefix(component)
+        {
+            order.add_mark((component, Lane::UnorderedTimers), timer_index, (lane, index));
         }
     }
 

@@ -81,6 +81,22 @@ impl Timers {
 }
 
 impl Kernel {
+    /// The timers of `component` are about to be exported.
+    pub(crate) fn unload_timers(&mut self, component: HolderId) {
+        self.alarms.timers.take_cursor(component);
+        self.alarms.timers.skipped_times_us.remove(&component);
+        self.alarms.held_timers.remove_component(component);
+        self.alarms.timer_order.remove_component(component);
+    }
+
+    pub(crate) fn load_imported_timers(&mut self, component: HolderId) {
+        self.load_imported_timer_order(component);
+
+        let encoded_key = KeyRange::from_prefix::<TimerKey>(component).start;
+        self.alarms.timers.rewind_cursor(component, 0, encoded_key);
+        self.wake_alarm_task_at(0);
+    }
+
     /// Notifies the watcher `name` after `delay`. Returns that service time.
     pub(crate) fn set_timer(
         &mut self,

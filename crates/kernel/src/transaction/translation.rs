@@ -58,7 +58,7 @@ impl Scope<'_> {
             return Some(*name);
         }
         // The delivered event holds one count, and an entry would hold another. This saves a read.
-        if let Some(key) = identity.to_remote_key(self.transaction.shard)
+        if let Some(key) = identity.to_remote_key(self.transaction.shard, &self.store.routes)
             && self.store.get(key).is_some_and(|row| row.reference_count == 1)
         {
             debug_assert!(self.store.get(ImportNameKey(identity, self.holder)).is_none());

@@ -24,7 +24,6 @@ use super::flows::{Destination, ITEM_BYTES, get_message_bytes, get_result_bytes}
 use crate::{
     Kernel,
     identity::{HolderId, Identity, Message, PromiseId, Sender},
-    location::{find_holder, get_location},
     scheduler::{Scheduler, Task, TaskKind, TaskState, WorkClass},
     storage::{
         Store,
@@ -117,17 +116,21 @@ impl Meter<'_> {
     /// `message_bytes`, as far as the sender's charge in this shard allows.
     fn measure_queue(&mut self, sink: Sink, message_bytes: u64) -> QueueSize {
         match sink {
-            Sink::Lane(target, lane) if let Some(target) = find_holder(self.shard, target) => {
+            Sink::Lane(target, lane) if self.store.routes.get_host(target) == self.shard => {
+                let target = HolderId::from_component(self.shard, target);
                 let length = self.store.get_lane_length(target, lane);
                 let inbox_length = self.scheduler.get_queue_length(target);
                 let weight = compute_weight(length, inbox_length);
                 let wait_chain = self.get_wait_chain(target, lane);
                 QueueSize { weight, wait_chain, ..self.estimate_size(length, message_bytes) }
             }
-            Sink::Lane(target, _) => self.measure_flow(
-                get_location(target),
-                Destination::Component(HolderId::from_component(get_location(target), target)),
-            ),
+            Sink::Lane(target, _) => {
+                let host = self.store.routes.get_host(target);
+                self.measure_flow(
+                    host,
+                    Destination::Component(HolderId::from_component(host, target)),
+                )
+            }
             Sink::Results(creator) => {
                 self.measure_flow(creator.shard, Destination::Results(creator.holder))
             }

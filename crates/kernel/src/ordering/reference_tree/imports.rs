@@ -1,4 +1,4 @@
-//! Holds a session's import of another shard's component until the host has introduced this shard.
+//! Holds a session's import of another shard's component until its home has introduced this shard.
 //!
 //! An import is the only reference that no other shard has sent. The requests are volatile: their clients
 //! resend them after a failover.
@@ -29,7 +29,7 @@ impl Kernel {
         component: ComponentId,
         request: ImportRequest,
     ) -> bool {
-        if self.find_local_holder(component).is_some() {
+        if component.shard == self.shard || self.find_local_holder(component).is_some() {
             return true;
         }
         if self.find_node(component).is_some() {
@@ -40,7 +40,7 @@ impl Kernel {
             self.ordering.reference_trees.waiting_imports.0.entry(component).or_default();
         requests.push_back(request);
         if requests.len() == 1 {
-            self.send_tree_change(self.get_location(component), component, TreeChange::Join);
+            self.send_tree_change(component.shard, component, TreeChange::Join);
         } else if requests.len() > MAX_WAITING_COUNT
             && let Some(oldest) = requests.pop_front()
         {
@@ -48,6 +48,13 @@ impl Kernel {
             self.send_response(oldest.context.reply_to, Response::Refused(error));
         }
         false
+    }
+
+    /// Asks the home of `component` to make this shard a member of its tree, unless it is one.
+    pub(crate) fn request_introduction(&mut self, component: ComponentId) {
+        if component.shard != self.shard && self.find_node(component).is_none() {
+            self.send_tree_change(component.shard, component, TreeChange::Join);
+        }
     }
 
     pub(super) fn resume_waiting_imports(&mut self, component: ComponentId) {
@@ -59,7 +66,7 @@ impl Kernel {
     pub(super) fn repeat_joins(&mut self) {
         let components = self.ordering.reference_trees.waiting_imports.0.keys();
         for component in Vec::from_iter(components.copied()) {
-            self.send_tree_change(self.get_location(component), component, TreeChange::Join);
+            self.send_tree_change(component.shard, component, TreeChange::Join);
         }
     }
 }

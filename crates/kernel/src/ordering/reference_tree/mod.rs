@@ -1,7 +1,7 @@
-//! Records which shards can send to a component, in a tree whose root is its host.
+//! Records which shards can send to a component, in a tree whose root is its home. Its host is always a member.
 //!
 //! Invariant: a shard that holds a reference to a live component, or whose message to it has yet to
-//! arrive, is reachable from the host through `children` and the `Leave` items in transit. The only
+//! arrive, is reachable from the home through `children` and the `Leave` items in transit. The only
 //! exception is a component that is older than an unfinished [registration].
 //!
 //! A shard counts a peer as its child, and introduces it, before it sends it a reference. The pair is then
@@ -22,6 +22,7 @@ use crate::{
     channels::frame::Item,
     identity::Identity,
     storage::{
+        routes::{Route, RouteState},
         rows::Status,
         schema::{ComponentKey, TreeNodeKey},
     },
@@ -30,7 +31,7 @@ use crate::{
 /// One shard's part of one component's tree.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TreeNode {
-    /// `None` in the host.
+    /// `None` in the home.
     pub parent: Option<ShardId>,
     /// For each peer, the introductions that it has not released. No count is 0.
     pub children: BTreeMap<ShardId, u32>,
@@ -62,12 +63,14 @@ pub enum TreeChange {
     Release { child: ShardId },
     /// The component has terminated.
     Dissolve,
-    /// The sender has made the host its parent, during a registration.
+    /// The sender has made the home its parent, during a registration.
     Register,
-    /// Asks the host for an introduction, on behalf of a session's import.
+    /// Asks the home for an introduction, on behalf of a session's import or of a move.
     Join,
     /// Answers a `Join`, behind the introduction if the component is live.
     Joined,
+    /// Like `Introduce`, for a component that has a route.
+    IntroduceWithRoute(Route),
 }
 
 impl TreeChange {
@@ -95,6 +98,10 @@ impl Kernel {
         self.store.get(key)
     }
 
+    pub(crate) fn has_tree_node(&mut self, component: ComponentId) -> bool {
+        self.find_node(component).is_some()
+    }
+
     fn find_node_mut(&mut self, component: ComponentId) -> Option<&mut TreeNode> {
         let key = self.get_node_key(component);
         self.store.get_mut(key)
@@ -105,18 +112,25 @@ impl Kernel {
     }
 
     /// The shards that can send to `component` through this one.
-    pub(super) fn list_tree_children(&mut self, component: ComponentId) -> Vec<ShardId> {
+    pub(crate) fn list_tree_children(&mut self, component: ComponentId) -> Vec<ShardId> {
         self.find_node(component).map_or(Vec::new(), |node| node.children.keys().copied().collect())
     }
 
     /// Returns the node to which this shard adds children, or `None` if the tree is dissolved.
     fn obtain_node(&mut self, component: ComponentId) -> Option<&mut TreeNode> {
-        let Some(holder) = self.find_local_holder(component) else {
+        if component.shard != self.shard {
             self.register_reference(component);
             return self.find_node_mut(component);
+        }
+        let holder = self.get_holder_id(component);
+        let is_live = match self.get_location(component) == self.shard {
+            true => self
+                .store
+                .get(ComponentKey(holder))
+                .is_some_and(|row| !matches!(row.status, Status::Terminated { .. })),
+            false => self.store.find_collected_exit(holder).is_none(),
         };
-        let row = self.store.get(ComponentKey(holder));
-        row.filter(|row| !matches!(row.status, Status::Terminated { .. }))?;
+        is_live.then_some(())?;
         let key = self.get_node_key(component);
         Some(self.store.get_slot(key).get_or_insert_default())
     }
@@ -130,20 +144,28 @@ impl Kernel {
     /// Must precede `item` in the channel to `peer`.
     pub(super) fn introduce_references(&mut self, peer: ShardId, item: &Item) {
         for component in item.iter_slots().filter_map(Identity::get_receiver) {
-            if self.get_location(component) != peer {
-                self.open_pair(component, peer);
+            // A host can leave the tree once its component has moved.
+            let route = self.store.routes.get_route(component);
+            if route.host != peer || !route.is_open() {
+                self.introduce_shard(component, peer);
             }
         }
     }
 
-    fn open_pair(&mut self, component: ComponentId, peer: ShardId) {
-        if self.renew_pair(component, peer) {
+    /// Makes `peer` a member of the tree of `component`, and opens their pair. The home needs neither.
+    pub(crate) fn introduce_shard(&mut self, component: ComponentId, peer: ShardId) {
+        if peer == component.shard || self.renew_pair(component, peer) {
             return;
         }
         let Some(node) = self.obtain_node(component) else { return };
         if node.open_receivers.insert(peer) {
             *node.children.entry(peer).or_default() += 1;
-            self.send_tree_change(peer, component, TreeChange::Introduce);
+            let route = self.find_introduced_route(component);
+            self.send_tree_change(
+                peer,
+                component,
+                route.map_or(TreeChange::Introduce, TreeChange::IntroduceWithRoute),
+            );
         }
         self.begin_pair_timeout(component, peer);
     }
@@ -165,17 +187,19 @@ impl Kernel {
         self.review_if_independent(component);
     }
 
-    /// The node must have no dependent, and its shard no reference unless it is the host.
+    /// The node must have no dependent, and its shard no reference unless it is the home.
     fn leave_tree(&mut self, component: ComponentId) {
         let key = self.get_node_key(component);
         if let Some(parent) = self.store.remove(key).and_then(|node| node.parent) {
             let host = self.get_location(component);
             self.send_tree_change(host, component, TreeChange::Leave { parent });
+            self.forget_route(component);
         }
     }
 
     /// A terminated component has no timers, so its references need no tree.
-    pub(super) fn dissolve_reference_tree(&mut self, component: ComponentId) {
+    pub(crate) fn dissolve_reference_tree(&mut self, component: ComponentId) {
+        self.forget_route(component);
         let key = self.get_node_key(component);
         let Some(TreeNode { children, open_receivers: mut peers, .. }) = self.store.remove(key)
         else {
@@ -196,11 +220,15 @@ impl Kernel {
         component: ComponentId,
         change: TreeChange,
     ) {
+        // A route outlasts the nodes that a registration deletes.
+        if let TreeChange::IntroduceWithRoute(route) = change {
+            self.adopt_introduced_route(peer, component, route);
+        }
         if self.is_behind_in_registration(peer) {
             return;
         }
         match change {
-            TreeChange::Introduce => {
+            TreeChange::Introduce | TreeChange::IntroduceWithRoute(_) => {
                 let key = self.get_node_key(component);
                 let slot = self.store.get_slot(key);
                 let is_member = slot.is_some();
@@ -224,35 +252,42 @@ impl Kernel {
             TreeChange::Release { child } => self.release_child(component, child),
             TreeChange::Dissolve => self.dissolve_reference_tree(component),
             TreeChange::Register => match self.obtain_node(component) {
-                Some(node) => *node.children.entry(peer).or_default() += 1,
+                Some(node) => {
+                    *node.children.entry(peer).or_default() += 1;
+                    self.send_route(peer, component);
+                }
                 None => self.send_tree_change(peer, component, TreeChange::Dissolve),
             },
             TreeChange::Join => {
-                self.open_pair(component, peer);
+                self.introduce_shard(component, peer);
                 self.send_tree_change(peer, component, TreeChange::Joined);
             }
             TreeChange::Joined => self.resume_waiting_imports(component),
         }
     }
 
-    /// Refuses a `change` that would make a shard its own peer, or give the host a parent.
+    /// Refuses a `change` that would make a shard its own peer, give the home a parent, or contradict the host.
     pub(crate) fn validate_tree_change(
-        &self,
+        &mut self,
         peer: ShardId,
         component: ComponentId,
         change: TreeChange,
     ) -> Result<(), String> {
-        let host = self.get_location(component);
+        let home = component.shard;
         let is_valid = match change {
-            TreeChange::Introduce | TreeChange::Close | TreeChange::Dissolve => host != self.shard,
-            TreeChange::Leave { .. } | TreeChange::Register | TreeChange::Join => {
-                host == self.shard
+            TreeChange::Introduce | TreeChange::Close | TreeChange::Dissolve => home != self.shard,
+            TreeChange::IntroduceWithRoute(Route { version, host, state }) => {
+                home != self.shard
+                    && matches!(state, RouteState::Open | RouteState::Held)
+                    && self.is_plausible_route(component, version, host)
             }
-            TreeChange::Release { child } => child == peer || host == peer,
-            TreeChange::Joined => host == peer,
+            TreeChange::Register | TreeChange::Join => home == self.shard,
+            TreeChange::Joined => home == peer,
+            TreeChange::Leave { parent } => parent != peer,
+            TreeChange::Release { child } => child != self.shard,
         };
         is_valid.then_some(()).ok_or_else(|| {
-            format!("{change:?} from shard={peer} contradicts the host of component={component}")
+            format!("{change:?} from shard={peer} contradicts the tree of component={component}")
         })
     }
 }

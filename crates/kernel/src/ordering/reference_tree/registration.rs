@@ -4,9 +4,9 @@
 //! A shard that begins a *round* deletes its nodes, and sends `Begin` to every shard, which makes them begin it
 //! too. It ignores a peer's tree changes until that peer's `Begin`, so every channel is cut at one point. Once it
 //! has all of them, no reference can arrive without an introduction. It then scans its tables, registers as the
-//! host's child for each component that it references, and sends `End` to every shard.
+//! home's child for each component that it references, and sends `End` to every shard.
 //!
-//! Invariant: until a host has every `End`, the timers of its older components query every shard. Messages never
+//! Invariant: until a home has every `End`, the timers of its older components query every shard. Messages never
 //! wait.
 
 use std::collections::BTreeSet;
@@ -61,7 +61,7 @@ pub enum RoundSignal {
 
 /// What the scan has yet to register. A new leader repeats it all.
 pub(super) struct RegistrationScan {
-    /// The components in the counted tables at one instant, or `None` before it. Every other reference was an
+    /// The components with a route, or in the counted tables at one instant, or `None` before it. Every other reference was an
     /// import then, so it is found in `import_ranges` or registered when it is released.
     counted_components: Option<Vec<ComponentId>>,
     import_ranges: Vec<KeyRange>,
@@ -78,6 +78,10 @@ impl Kernel {
 
     pub(super) fn get_registration_round(&mut self) -> u64 {
         self.find_registration().map_or(0, |registration| registration.round)
+    }
+
+    pub(crate) fn is_registration_finished(&mut self) -> bool {
+        self.find_registration().is_none_or(Registration::is_finished)
     }
 
     /// Whether the changes that `peer` sends belong to an earlier round.
@@ -132,6 +136,7 @@ impl Kernel {
         for peer in peers {
             self.send_item(peer, Item::Round(RoundSignal::Begin(round)));
         }
+        self.abort_all_moves("the reference trees are being rebuilt");
         self.repeat_joins();
         self.restart_sender_flushes();
     }
@@ -176,13 +181,13 @@ impl Kernel {
 
     /// This shard holds, or has just held, a reference to `component`.
     pub(super) fn register_reference(&mut self, component: ComponentId) {
-        let host = self.get_location(component);
-        if self.find_registration().is_some_and(|row| !row.is_scanned && row.peers.contains(&host))
+        let home = component.shard;
+        if self.find_registration().is_some_and(|row| !row.is_scanned && row.peers.contains(&home))
             && self.find_node(component).is_none()
         {
             let key = self.get_node_key(component);
-            self.store.insert(key, TreeNode { parent: Some(host), ..TreeNode::default() });
-            self.send_tree_change(host, component, TreeChange::Register);
+            self.store.insert(key, TreeNode { parent: Some(home), ..TreeNode::default() });
+            self.send_tree_change(home, component, TreeChange::Register);
         }
     }
 
@@ -194,7 +199,9 @@ impl Kernel {
         match (scan.counted_components.as_mut().map(Vec::pop), scan.import_ranges.last_mut()) {
             (None, _) => {
                 if self.store.advance_reference_counts(self.shard) {
-                    scan.counted_components = Some(self.store.list_counted_components());
+                    let mut components = self.store.list_counted_components();
+                    components.extend(self.store.routes.iter().map(|(component, _)| component));
+                    scan.counted_components = Some(components);
                 }
             }
             (Some(Some(component)), _) => {

@@ -119,7 +119,7 @@ impl Kernel {
         self.schedule_tree_job(self.now.monotonic, Job::ReviewNode(component));
     }
 
-    pub(super) fn review_if_independent(&mut self, component: ComponentId) {
+    pub(crate) fn review_if_independent(&mut self, component: ComponentId) {
         match self.find_node(component).filter(|node| !node.has_dependents()) {
             Some(node) if node.parent.is_none() => self.leave_tree(component),
             Some(_) => self.request_review(component),
@@ -130,7 +130,7 @@ impl Kernel {
     /// An import of `identity` has ended.
     pub(crate) fn review_released_import(&mut self, identity: Identity) {
         if let Some(component) = identity.get_receiver()
-            && self.find_local_holder(component).is_none()
+            && component.shard != self.shard
         {
             // The reference may have moved to a row that the registration's scan has passed.
             self.register_reference(component);
@@ -219,7 +219,9 @@ impl Kernel {
 
     /// Whatever keeps the node requests another review when it ends.
     fn advance_review(&mut self, component: ComponentId, mut ranges: Vec<KeyRange>) -> Progress {
-        if self.find_node(component).is_none_or(|node| node.has_dependents()) {
+        if self.is_pinned_in_tree(component)
+            || self.find_node(component).is_none_or(|node| node.has_dependents())
+        {
             return Progress::Change;
         }
         // The counts come first, because a reference can move from their tables to an import unnoticed.

@@ -1,0 +1,441 @@
+//! The source of a move. Until the export, an abort or a failover leaves the component as it was.
+//!
+//! Invariant: at the export, no message for the component is in a channel, and each of its own messages and results
+//! is acknowledged. So nothing that it sends from the destination, not even its proof, can overtake them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::services::ServiceError;
+use vatwork_types::{ComponentId, MonotonicTime, ShardId};
+
+use super::{
+    Arrival, MOVE_TASK, MoveSignal, REVIEW_DELAY, image::ImageRequest, policy::MoveHint,
+    requests::Requester, routes::HoldAnswer,
+};
+use crate::{
+    Kernel,
+    identity::HolderId,
+    storage::routes::{Route, RouteState},
+};
+
+/// Bounds the time for which the component's later admin requests wait, while it keeps running.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A longer `max_pause` is for the transfer of the rows, and not for an unavailable shard.
+const MAX_HOLD_TIME: Duration = Duration::from_secs(5);
+/// Like [`REVIEW_DELAY`], while the component is stopped. Answers and acknowledgements wake the task at once.
+const STOPPED_REVIEW_DELAY: Duration = Duration::from_millis(1);
+
+/// Unique within a source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttemptId {
+    epoch: u64,
+    counter: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Sends the modules and keys that the destination lacks, and repeats the offer after each part.
+    Offer,
+    /// The component runs until nothing is in the way of its export.
+    Preparation,
+    /// It begins no delivery, and its yielded one has yet to end.
+    Stop,
+    Hold,
+}
+
+pub(super) struct Departure {
+    id: AttemptId,
+    destination: ShardId,
+    max_pause: Duration,
+    requester: Requester,
+    phase: Phase,
+    deadline: MonotonicTime,
+    /// The offer describes the modules of this incarnation.
+    incarnation: vatwork_abi::Incarnation,
+    request: Option<ImageRequest>,
+    /// For each peer, the segments before this one are acknowledged or have no item of the component.
+    outbox_cursors: BTreeMap<ShardId, u64>,
+    /// For each edge of the tree, its `Hold` items minus their answers. An answer can precede its parent's. Never 0.
+    unanswered_edges: BTreeMap<(ShardId, ShardId), i32>,
+    /// The shards that have answered.
+    members: BTreeSet<ShardId>,
+    stop_unix_us: u64,
+    /// Why the next step aborts.
+    failure: Option<String>,
+}
+
+impl Departure {
+    fn adjust_edge(&mut self, edge: (ShardId, ShardId), delta: i32) {
+        let count = self.unanswered_edges.entry(edge).or_default();
+        *count += delta;
+        if *count == 0 {
+            self.unanswered_edges.remove(&edge);
+        }
+    }
+
+    fn get_request(&self) -> &ImageRequest {
+        self.request.as_ref().expect("the destination has accepted the offer")
+    }
+
+    fn is_stopped(&self) -> bool {
+        matches!(self.phase, Phase::Stop | Phase::Hold)
+    }
+}
+
+/// Why a departure cannot take its next phase.
+enum Obstacle {
+    /// What it waits for, until its deadline.
+    Wait(String),
+    Failure(String),
+}
+
+fn wait_for(is_awaited: bool, subject: &str) -> Result<(), Obstacle> {
+    if is_awaited { Err(Obstacle::Wait(subject.to_owned())) } else { Ok(()) }
+}
+
+impl Kernel {
+    /// Begins a move that no request waits for. Its end calls [`Self::record_move_end`], unless this fails.
+    #[allow(dead_code, reason = "automatic placement is about to call it")]
+    pub(crate) fn start_move(
+        &mut self,
+        component: HolderId,
+        destination: ShardId,
+        max_pause: Duration,
+        hint: MoveHint,
+    ) -> Result<(), ServiceError> {
+        self.begin_departure(component, destination, max_pause, Requester::Placement(hint))
+    }
+
+    pub(super) fn begin_departure(
+        &mut self,
+        component: HolderId,
+        destination: ShardId,
+        max_pause: Duration,
+        requester: Requester,
+    ) -> Result<(), ServiceError> {
+        let incarnation =
+            self.store.get_live_incarnation(component).ok_or(ServiceError::AlreadyTerminated)?;
+        if destination == self.shard || !self.lifecycle.get_shards().contains(&destination) {
+            return Err(ServiceError::UnknownShard { shard: destination.0 });
+        }
+        if self.is_moving(component) {
+            return Err(ServiceError::MoveAborted {
+                message: "the component is moving already".into(),
+            });
+        }
+        let offer = self.create_image_offer(component);
+        if offer.estimate_pause() > max_pause {
+            return Err(ServiceError::PauseTooLong {
+                estimated_ms: offer.estimate_pause().as_micros().div_ceil(1000) as u64,
+                max_pause_ms: max_pause.as_millis() as u64,
+            });
+        }
+        self.moves.attempt_count += 1;
+        let id = AttemptId { epoch: self.names.get_epoch(), counter: self.moves.attempt_count };
+        let signal = MoveSignal::Offer(id, offer, requester.find_hint());
+        self.send_move_signal(destination, self.get_component_id(component), signal);
+        let departure = Departure {
+            id,
+            destination,
+            max_pause,
+            requester,
+            phase: Phase::Offer,
+            deadline: self.now.monotonic + PREPARATION_TIMEOUT,
+            incarnation,
+            request: None,
+
+            outbox_cursors: BTreeMap::new(),
+            unanswered_edges: BTreeMap::new(),
+            members: BTreeSet::new(),
+            stop_unix_us: 0,
+            failure: None,
+        };
+        self.wake_task_at(MOVE_TASK, departure.deadline);
+        self.moves.departures.insert(component, departure);
+        Ok(())
+    }
+
+    /// Whether the request at the head of the admin lane of `component` has begun a move.
+    pub(super) fn has_requested_departure(&self, component: HolderId) -> bool {
+        let departure = self.moves.departures.get(&component);
+        departure.is_some_and(|departure| matches!(departure.requester, Requester::Admin { .. }))
+    }
+
+    pub(super) fn receive_offer_answer(
+        &mut self,
+        component: ComponentId,
+        id: AttemptId,
+        answer: Result<ImageRequest, String>,
+    ) {
+        let holder = self.get_holder_id(component);
+        let Some(departure) = self.moves.departures.get_mut(&holder) else { return };
+        if departure.id != id || departure.phase != Phase::Offer {
+            return;
+        }
+        match answer {
+            Ok(request) => departure.request = Some(request),
+            Err(cause) => {
+                departure.failure =
+                    Some(format!("shard={} refused it: {cause}", departure.destination))
+            }
+        }
+        self.wake_task(MOVE_TASK);
+    }
+
+    pub(super) fn receive_hold_answer(
+        &mut self,
+        peer: ShardId,
+        component: ComponentId,
+        answer: HoldAnswer,
+    ) {
+        let is_current = self.store.routes.get_route(component).version == answer.version;
+        let departure = self.moves.departures.get_mut(&self.get_holder_id(component));
+        let Some(departure) =
+            departure.filter(|departure| is_current && departure.phase == Phase::Hold)
+        else {
+            // After an abort, the parent of `peer` may have failed before it could pass the release on.
+            return self.send_route(peer, component);
+        };
+        departure.members.insert(peer);
+        departure.adjust_edge((answer.parent, peer), -1);
+        match answer.children {
+            Some(children) => {
+                children.into_iter().for_each(|child| departure.adjust_edge((peer, child), 1))
+            }
+            None => {
+                departure.failure = Some(format!("shard={peer} is rebuilding its reference trees"))
+            }
+        }
+        self.wake_task(MOVE_TASK);
+    }
+
+    /// A peer has acknowledged segments.
+    pub(crate) fn resume_departures(&mut self) {
+        if self.moves.departures.values().any(Departure::is_stopped) {
+            self.wake_task(MOVE_TASK);
+        }
+    }
+
+    /// Returns when to call this again.
+    pub(super) fn advance_departures(&mut self) -> Option<MonotonicTime> {
+        for component in Vec::from_iter(self.moves.departures.keys().copied()) {
+            let Some(mut departure) = self.moves.departures.remove(&component) else { continue };
+            match self.advance_departure(component, &mut departure) {
+                Ok(()) => self.export_component(component, departure),
+                Err(Obstacle::Wait(_)) if self.now.monotonic < departure.deadline => {
+                    self.moves.departures.insert(component, departure);
+                }
+                Err(Obstacle::Wait(subject)) => self.abort_departure(
+                    component,
+                    departure,
+                    format!("it timed out waiting for {subject}"),
+                ),
+                Err(Obstacle::Failure(cause)) => self.abort_departure(component, departure, cause),
+            }
+        }
+        let get_review_time = |departure: &Departure| match departure.phase {
+            Phase::Offer => departure.deadline,
+            Phase::Preparation => self.now.monotonic + REVIEW_DELAY,
+            Phase::Stop | Phase::Hold => self.now.monotonic + STOPPED_REVIEW_DELAY,
+        };
+        self.moves.departures.values().map(get_review_time).min()
+    }
+
+    /// Takes `departure` through as many phases as possible. Returns `Ok` if `component` is to be exported now.
+    fn advance_departure(
+        &mut self,
+        component: HolderId,
+        departure: &mut Departure,
+    ) -> Result<(), Obstacle> {
+        let failure = match self.store.get_live_incarnation(component) {
+            Some(incarnation) if incarnation == departure.incarnation => departure.failure.take(),
+            _ => Some("the component was upgraded".into()),
+        };
+        failure.map_or(Ok(()), |cause| Err(Obstacle::Failure(cause)))?;
+        let (id, destination) = (self.get_component_id(component), departure.destination);
+        if departure.phase == Phase::Offer {
+            if let Some(request) = departure.request.take_if(|request| !request.is_complete()) {
+                self.send_image_prerequisites(component, destination, &request);
+                let signal =
+                    MoveSignal::Offer(departure.id, self.create_image_offer(component), None);
+                self.send_move_signal(destination, id, signal);
+                departure.deadline = self.now.monotonic + PREPARATION_TIMEOUT;
+            }
+            wait_for(
+                departure.request.is_none(),
+                &format!("shard={destination}, the destination"),
+            )?;
+            departure.phase = Phase::Preparation;
+        }
+        if departure.phase == Phase::Preparation {
+            self.check_preparation(component, departure)?;
+            self.moves.stopped.insert(component);
+            departure.deadline = self.now.monotonic + departure.max_pause.min(MAX_HOLD_TIME);
+            (departure.phase, departure.stop_unix_us) = (Phase::Stop, self.now.unix_us);
+        }
+        if departure.phase == Phase::Stop {
+            wait_for(self.executions.has_delivery(component), "the end of a long delivery")?;
+            let version = self.store.routes.get_route(id).version + 1;
+            self.store
+                .set_route(id, Route { version, host: self.shard, state: RouteState::Stopped });
+            for shard in self.send_holds(id, version, self.shard) {
+                departure.adjust_edge((self.shard, shard), 1);
+            }
+            departure.phase = Phase::Hold;
+        }
+        self.check_hold(component, departure)
+    }
+
+    /// The peers that have yet to acknowledge a message or a result of `component`.
+    fn list_unacknowledging_peers(
+        &mut self,
+        component: HolderId,
+        departure: &mut Departure,
+    ) -> Result<Vec<ShardId>, Obstacle> {
+        let peers = self.scan_outboxes(component, &mut departure.outbox_cursors);
+        let mut peers = peers.ok_or_else(|| Obstacle::Wait("the scan of a long outbox".into()))?;
+        peers.extend(self.find_backlogged_peer(component));
+        Ok(peers)
+    }
+
+    /// Finds what would prolong the pause, or end it with an abort.
+    fn check_preparation(
+        &mut self,
+        component: HolderId,
+        departure: &mut Departure,
+    ) -> Result<(), Obstacle> {
+        let (id, destination) = (self.get_component_id(component), departure.destination);
+        wait_for(!self.has_complete_ordering(), "the registration of references")?;
+        wait_for(
+            self.has_held_messages(self.get_sender(component)),
+            "the move of a component that it has sent to",
+        )?;
+        if let Some(subject) = self.find_export_obstacle(component, departure.get_request()) {
+            return wait_for(true, subject);
+        }
+        let mut peers = self.list_unacknowledging_peers(component, departure)?;
+        peers.extend(self.list_tree_children(id).into_iter().chain([id.shard, destination]));
+
+        if let Some(peer) =
+            peers.into_iter().find(|peer| self.channels.is_stalled(*peer, self.now.monotonic))
+        {
+            return Err(Obstacle::Failure(format!("shard={peer} does not respond")));
+        }
+        match self.create_image_offer(component).estimate_pause() > departure.max_pause {
+            true => Err(Obstacle::Failure("the component has grown beyond max_pause_ms".into())),
+            false => Ok(()),
+        }
+    }
+
+    fn check_hold(
+        &mut self,
+        component: HolderId,
+        departure: &mut Departure,
+    ) -> Result<(), Obstacle> {
+        let sender = self.get_sender(component);
+        // Two moves could otherwise wait for each other.
+        if self.has_held_messages(sender) {
+            return Err(Obstacle::Failure(
+                "another move holds one of the component's messages".into(),
+            ));
+        }
+        let peers = self.list_unacknowledging_peers(component, departure)?;
+        peers.iter().for_each(|peer| self.channels.request_acknowledgement(*peer));
+
+        if let Some(((_, shard), _)) =
+            departure.unanswered_edges.iter().max_by_key(|(_, count)| **count)
+        {
+            return Err(Obstacle::Wait(format!("shard={shard}, which references the component")));
+        }
+        if let Some(peer) = peers.first() {
+            return Err(Obstacle::Wait(format!(
+                "shard={peer}, to acknowledge the component's messages"
+            )));
+        }
+
+        let has_settlements = self.settlements.has_groups(component)
+            || self.forwarding.get_first_promise(sender).is_some();
+        wait_for(has_settlements, "the waiters of the component's results")?;
+        self.find_export_obstacle(component, departure.get_request())
+            .map_or(Ok(()), |subject| wait_for(true, subject))
+    }
+
+    fn export_component(&mut self, component: HolderId, departure: Departure) {
+        let Departure { destination, requester, request, mut members, stop_unix_us, .. } =
+            departure;
+        let id = self.get_component_id(component);
+        let route = Route { state: RouteState::InTransfer, ..self.store.routes.get_route(id) };
+        self.store.set_route(id, route);
+        self.introduce_shard(id, destination);
+        members.insert(self.shard);
+        let arrival = Arrival {
+            source: self.shard,
+            version: route.version,
+            members,
+            requester,
+            stop_unix_us,
+        };
+        self.send_move_signal(destination, id, MoveSignal::Departure(arrival));
+        self.record_move_end(component, Ok(destination));
+        self.export_image(
+            component,
+            destination,
+            request.expect("the destination has accepted the offer"),
+        );
+    }
+
+    /// The whole image of `component` is in the channel, and [`Self::set_host`] has named the destination.
+    pub(crate) fn finish_export(&mut self, component: ComponentId) {
+        let route = Route { state: RouteState::Held, ..self.store.routes.get_route(component) };
+        self.store.set_route(component, route);
+        self.moves.stopped.remove(&self.get_holder_id(component));
+        self.send_move_signal(route.host, component, MoveSignal::Handover);
+    }
+
+    /// In the source and in the destination of a transfer: the rows of `component` now count as those of `host`.
+    pub(crate) fn set_host(&mut self, component: ComponentId, host: ShardId) {
+        self.store.set_route(component, Route { host, ..self.store.routes.get_route(component) });
+    }
+
+    /// Does nothing unless `component` has a move that can still be aborted.
+    pub(crate) fn abort_move(&mut self, component: HolderId, cause: &str) {
+        if let Some(departure) = self.moves.departures.remove(&component) {
+            self.abort_departure(component, departure, cause.to_owned());
+        }
+    }
+
+    pub(crate) fn abort_all_moves(&mut self, cause: &str) {
+        while let Some((component, departure)) = self.moves.departures.pop_first() {
+            self.abort_departure(component, departure, cause.to_owned());
+        }
+    }
+
+    fn abort_departure(&mut self, component: HolderId, departure: Departure, cause: String) {
+        let id = self.get_component_id(component);
+        tracing::info!(shard = %self.shard, component = %id, cause, "aborted a move");
+        match departure.phase {
+            Phase::Offer | Phase::Preparation => {}
+            Phase::Stop => self.begin_release(id),
+            Phase::Hold => self.release_component(id, departure.members),
+        }
+        self.cancel_image_export(component);
+        self.record_move_end(component, Err(&cause));
+        if let Requester::Admin { .. } = departure.requester {
+            self.answer_move_request(component, Err(ServiceError::MoveAborted { message: cause }));
+        }
+    }
+
+    /// A request at the head of an admin lane then begins its move again.
+    pub(super) fn abort_interrupted_moves(&mut self) {
+        for component in std::mem::take(&mut self.moves.interrupted) {
+            if self.store.routes.get_route(component).state == RouteState::Stopped {
+                tracing::info!(shard = %self.shard, %component, "aborted the move of an earlier leader");
+                self.release_component(component, BTreeSet::new());
+            }
+        }
+    }
+}
