@@ -1,7 +1,10 @@
 //! What a node reports about itself, and the health of each shard that follows from such reports.
 //! Neither involves the control group.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::AddAssign,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -106,8 +109,29 @@ pub struct NodeCounters {
     pub request_count: u64,
     pub forwarded_request_count: u64,
     pub route_reset_count: u64,
+    #[serde(flatten)]
+    pub proposals: ProposalCounters,
+}
+
+/// Totals over the log entries that a node's leaders have proposed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ProposalCounters {
     pub proposed_entry_count: u64,
     pub proposed_bytes: u64,
+    /// From each entry's first foreground input or delivery to its proposal.
+    pub batch_wait_us: u64,
+    /// From each entry's proposal until it was committed and applied.
+    pub commit_wait_us: u64,
+}
+
+impl AddAssign for ProposalCounters {
+    fn add_assign(&mut self, other: Self) {
+        self.proposed_entry_count += other.proposed_entry_count;
+        self.proposed_bytes += other.proposed_bytes;
+        self.batch_wait_us += other.batch_wait_us;
+        self.commit_wait_us += other.commit_wait_us;
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

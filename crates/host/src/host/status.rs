@@ -61,11 +61,7 @@ impl Host {
                 .iter_active_peers()
                 .filter(|&(peer, _)| !self.is_removed(peer))
                 .collect(),
-            counters: NodeCounters {
-                proposed_entry_count: summary.proposed_entry_count,
-                proposed_bytes: summary.proposed_bytes,
-                ..self.counters.clone()
-            },
+            counters: NodeCounters { proposals: summary.proposals, ..self.counters.clone() },
             ..NodeStatus::default()
         }
     }

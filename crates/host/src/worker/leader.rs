@@ -12,6 +12,7 @@ use vatwork_types::{
     overload::Cause,
     request::{ReplyAddress, Request, RequestBody, RequestError, Response},
     state_machine::{LeaderStateMachine, Output, SliceBudget, SliceReport},
+    status::ProposalCounters,
 };
 
 use super::{
@@ -69,6 +70,7 @@ struct UncommittedEntry {
     /// The last batch that waits for the entry. Batches without an entry share the preceding one.
     batch_number: u64,
     is_urgent: bool,
+    proposal_time: MonotonicTime,
     outputs: Vec<Output>,
 }
 
@@ -150,7 +152,7 @@ impl Leader {
             _ => input.estimate_size(),
         };
         if !matches!(input, LeaderInput::Frame { is_background: true, .. }) {
-            self.batch.mark_urgent();
+            self.batch.mark_urgent(now.monotonic);
         }
         if let LeaderInput::Frame { cuts, .. } = &input {
             cuts.iter().for_each(|&cut| self.cuts.capture_state(now.monotonic, cut));
@@ -201,24 +203,25 @@ impl Leader {
             && !replicator.is_congested(self.shard)
     }
 
-    /// Seals a batch if one is due. Returns the size of the log entry, if it took one.
+    /// Seals a batch if one is due.
     pub fn propose_batch(
         &mut self,
         now: Now,
         replicator: &mut Replicator,
         events: &mut Vec<Event>,
-    ) -> Option<usize> {
+        counters: &mut ProposalCounters,
+    ) {
         self.cuts.release_responses(now.monotonic, events);
         if !self.should_propose(replicator)
             || self.batch.can_grow(now.monotonic, || self.get_slice_deadline())
         {
             self.is_batch_blocked = self.batch.is_full();
-            return None;
+            return;
         }
         (self.may_have_batch, self.is_batch_blocked) = (false, false);
-        let is_urgent = std::mem::take(&mut self.batch).is_urgent();
+        let urgent_since = std::mem::take(&mut self.batch).get_urgent_time();
         self.unsealed_input_bytes = 0;
-        let mut batch = self.machine.as_dyn_mut().take_batch(now)?;
+        let Some(mut batch) = self.machine.as_dyn_mut().take_batch(now) else { return };
         if !matches!(self.machine, Machine::Migrator(_)) {
             batch.write_set = self.translation.convert_write_set(batch.write_set);
         }
@@ -232,11 +235,16 @@ impl Leader {
             let entry = UncommittedEntry {
                 index,
                 batch_number: batch.number,
-                is_urgent,
+                is_urgent: urgent_since.is_some(),
+                proposal_time: now.monotonic,
                 outputs: batch.outputs,
             };
             self.uncommitted_entries.push_back(entry);
-            return Some(entry_bytes);
+            let wait = now.monotonic.duration_since(urgent_since.unwrap_or(now.monotonic));
+            counters.proposed_entry_count += 1;
+            counters.proposed_bytes += entry_bytes as u64;
+            counters.batch_wait_us += wait.as_micros() as u64;
+            return;
         }
         match self.uncommitted_entries.back_mut() {
             Some(entry) => {
@@ -245,12 +253,19 @@ impl Leader {
             }
             None => self.release_batch(now, batch.number, batch.outputs, events),
         }
-        None
     }
 
-    pub fn handle_applied(&mut self, now: Now, index: u64, events: &mut Vec<Event>) {
+    pub fn handle_applied(
+        &mut self,
+        now: Now,
+        index: u64,
+        events: &mut Vec<Event>,
+        counters: &mut ProposalCounters,
+    ) {
         while let Some(entry) = self.uncommitted_entries.pop_front_if(|entry| entry.index <= index)
         {
+            counters.commit_wait_us +=
+                now.monotonic.duration_since(entry.proposal_time).as_micros() as u64;
             self.release_batch(now, entry.batch_number, entry.outputs, events);
         }
     }

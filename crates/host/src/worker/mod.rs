@@ -48,6 +48,7 @@ use vatwork_types::{
     cluster_map::{ClusterMap, ShardPlacement},
     engine::{Engine, ModuleStatus},
     request::{Request, RequestBody},
+    status::ProposalCounters,
 };
 
 use crate::{
@@ -86,8 +87,7 @@ pub struct Worker {
     sent_summary: WorkerSummary,
     is_summary_stale: bool,
     backlog: Arc<Backlog>,
-    proposed_entry_count: u64,
-    proposed_bytes: u64,
+    proposals: ProposalCounters,
 }
 
 impl Worker {
@@ -127,8 +127,7 @@ impl Worker {
             sent_summary: WorkerSummary::default(),
             is_summary_stale: false,
             backlog: Arc::default(),
-            proposed_entry_count: 0,
-            proposed_bytes: 0,
+            proposals: ProposalCounters::default(),
         }
     }
 
@@ -402,16 +401,11 @@ impl Worker {
 
     /// Returns whether any entry was proposed.
     fn propose_batches(&mut self, now: Now) -> bool {
-        let previous_count = self.proposed_entry_count;
+        let previous_count = self.proposals.proposed_entry_count;
         for leader in self.leaders.values_mut() {
-            if let Some(entry_bytes) =
-                leader.propose_batch(now, &mut self.replicator, &mut self.events)
-            {
-                self.proposed_entry_count += 1;
-                self.proposed_bytes += entry_bytes as u64;
-            }
+            leader.propose_batch(now, &mut self.replicator, &mut self.events, &mut self.proposals);
         }
-        self.proposed_entry_count > previous_count
+        self.proposals.proposed_entry_count > previous_count
     }
 
     fn run_replication_step(&mut self, now: Now) {
@@ -430,7 +424,7 @@ impl Worker {
         match event {
             ReplicationEvent::Applied { shard, index } => {
                 if let Some(leader) = self.leaders.get_mut(&shard) {
-                    leader.handle_applied(now, index, &mut self.events);
+                    leader.handle_applied(now, index, &mut self.events, &mut self.proposals);
                 }
                 self.replace_finished_loader(now, shard);
                 self.advance_migration(now, shard, index);

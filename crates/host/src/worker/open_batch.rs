@@ -25,23 +25,25 @@ pub struct Pipeline {
 pub struct OpenBatch {
     cost: Duration,
     first_slice_time: Option<MonotonicTime>,
-    /// A caller may be waiting for it.
-    is_urgent: bool,
+    /// Since when a caller may be waiting for it.
+    urgent_time: Option<MonotonicTime>,
 }
 
 impl OpenBatch {
-    pub fn mark_urgent(&mut self) {
-        self.is_urgent = true;
+    pub fn mark_urgent(&mut self, now: MonotonicTime) {
+        self.urgent_time.get_or_insert(now);
     }
 
     pub fn add_slice(&mut self, now: MonotonicTime, report: SliceReport) {
         self.cost += report.foreground_cost + report.background_cost;
         self.first_slice_time.get_or_insert(now);
-        self.is_urgent |= !report.foreground_cost.is_zero();
+        if !report.foreground_cost.is_zero() {
+            self.mark_urgent(now);
+        }
     }
 
-    pub fn is_urgent(&self) -> bool {
-        self.is_urgent
+    pub fn get_urgent_time(&self) -> Option<MonotonicTime> {
+        self.urgent_time
     }
 
     pub fn is_full(&self) -> bool {
@@ -50,7 +52,11 @@ impl OpenBatch {
 
     /// Entries of background work do not make a caller wait for room.
     pub fn fits_pipeline(&self, pipeline: Pipeline) -> bool {
-        let count = if self.is_urgent { pipeline.urgent_entry_count } else { pipeline.entry_count };
+        let count = if self.urgent_time.is_some() {
+            pipeline.urgent_entry_count
+        } else {
+            pipeline.entry_count
+        };
         pipeline.entry_count < MAX_UNCOMMITTED_ENTRY_COUNT
             && (self.is_full() || count < pipeline.depth.max(1))
     }
@@ -62,7 +68,7 @@ impl OpenBatch {
         now: MonotonicTime,
         get_slice_deadline: impl FnOnce() -> Option<MonotonicTime>,
     ) -> bool {
-        !self.is_urgent
+        self.urgent_time.is_none()
             && !self.cost.is_zero()
             && self.first_slice_time.is_some_and(|time| now < time + FULL_BATCH_COST)
             && get_slice_deadline().is_some_and(|deadline| deadline <= now)
@@ -87,7 +93,7 @@ mod tests {
         assert!(batch.can_grow(START, || Some(START)));
         assert!(!batch.can_grow(START, || None));
         assert!(!batch.can_grow(START + FULL_BATCH_COST, || Some(START)));
-        batch.mark_urgent();
+        batch.mark_urgent(START);
         assert!(!batch.can_grow(START, || Some(START)));
     }
 
@@ -96,7 +102,7 @@ mod tests {
         let pipeline = Pipeline { depth: 2, entry_count: 5, urgent_entry_count: 1 };
         let mut batch = create_background_batch(FULL_BATCH_COST / 4);
         assert!(!batch.fits_pipeline(pipeline));
-        batch.mark_urgent();
+        batch.mark_urgent(START);
         assert!(batch.fits_pipeline(pipeline));
         assert!(!batch.fits_pipeline(Pipeline { urgent_entry_count: 2, ..pipeline }));
 

@@ -8,8 +8,12 @@ use std::{
 use vatwork_control::{ControlPlan, Survey};
 use vatwork_replication::{Message, OverrideError};
 use vatwork_types::{
-    DiskSpace, MonotonicTime, NodeId, ShardId, backup::CutId, cluster_map::ClusterMap,
-    format::FormatVersion, state_machine::Output, status::ReplicaSummary,
+    DiskSpace, MonotonicTime, NodeId, ShardId,
+    backup::CutId,
+    cluster_map::ClusterMap,
+    format::FormatVersion,
+    state_machine::Output,
+    status::{ProposalCounters, ReplicaSummary},
 };
 
 use super::Backlog;
@@ -168,8 +172,7 @@ pub struct WorkerSummary {
     /// A leader on this worker would have to wait for its modules.
     pub is_compiling: bool,
     pub is_catching_up: bool,
-    pub proposed_entry_count: u64,
-    pub proposed_bytes: u64,
+    pub proposals: ProposalCounters,
 }
 
 impl WorkerSummary {
@@ -183,8 +186,7 @@ impl WorkerSummary {
             awaited_nodes,
             is_compiling,
             is_catching_up,
-            proposed_entry_count,
-            proposed_bytes,
+            proposals,
         } = other;
         self.replicas.extend_from_slice(replicas);
         self.monitored_peers.extend(monitored_peers);
@@ -192,7 +194,6 @@ impl WorkerSummary {
         self.awaited_nodes.extend(awaited_nodes.clone());
         self.is_compiling |= is_compiling;
         self.is_catching_up |= is_catching_up;
-        self.proposed_entry_count += proposed_entry_count;
-        self.proposed_bytes += proposed_bytes;
+        self.proposals += *proposals;
     }
 }

@@ -36,8 +36,7 @@ impl Worker {
             monitored_peers,
             is_compiling: !self.uncompiled_modules.is_empty(),
             is_catching_up: self.replicator.is_catching_up(),
-            proposed_entry_count: self.proposed_entry_count,
-            proposed_bytes: self.proposed_bytes,
+            proposals: self.proposals,
         }
     }
 

@@ -40,8 +40,9 @@ fn an_idle_shard_proposes_at_once_and_a_busy_one_in_batches() {
     let one_commit = Duration::from_millis(2);
     assert_eq!(counter.verify_increments(&mut cluster), [one_commit]);
 
-    let count_entries =
-        |cluster: &Cluster| cluster.get_statuses()[&NodeId(2)].counters.proposed_entry_count;
+    let count_entries = |cluster: &Cluster| {
+        cluster.get_statuses()[&NodeId(2)].counters.proposals.proposed_entry_count
+    };
     let earlier_count = count_entries(&cluster);
     counter.submit_increments(&mut cluster, 2000, Duration::from_micros(20));
     counter.verify_increments(&mut cluster);
