@@ -161,6 +161,7 @@ open bugs.
 - [Unordered timers have their own lane](design/unordered-timers.md)
 - [A restart hid a dead letter from the alert](design/unreported-dead-letters.md)
 - [Tail latency during the hub upgrade](design/upgrade-tail-latency.md)
+- [Where the time goes on 80 machines](design/where-the-time-goes.md)
 
 ## Bugs
 

@@ -5,3 +5,83 @@
 Release 0.4 had run only with all nodes on one machine, where they share cores and a disk and have no network delay. On 80 separate two-core machines, at full size:
 how far are a trade, the hub's upgrade and the highest `lifecycle` rate from what the hardware allows, and are the machines busy, waiting for each other, or held up by a few of them?
 A smaller cluster cannot answer that, because the number of messages that share a log entry, and the chance that some machine is stalled, both depend on the number of shards.
+
+## Method
+
+80 VMs with two AMD EPYC cores ran one node each, and four with four cores generated the load. The build is `7ad17d7e` with two more counters, in the plain release profile, with default settings.
+`settlement` ran at scale 1: 25,000 messages/s and 200,000 waiters. `lifecycle` had 8 hubs, which were upgraded throughout. Each column is one run on a new cluster, and the checker passed in each.
+[The harness](../../audit/profiling/README.md) sampled every machine five times a second. The shares of CPU time are from `perf` on all machines, in separate runs.
+
+These VMs are slower than bare machines. Their traffic passes through tunnels that use their own cores, their data disk is a loop device, and their hosts have other tenants.
+
+| Measured on the idle machines | Median machine | 90% | Last |
+|---|---|---|---|
+| Round trip: median; p99, ms | 1.85; 5.7 | 3.1; 14 | 3.6; 24 |
+| Sync: median; p99, ms | 0.48; 1.7 | 0.76; 8.1 | 2.3; 16 |
+| The machine's CPU time for a round trip, both ends; for a sync, µs | 610; 240 | 1,430; 490 | 2,210; 1,510 |
+
+**The limits.** A commit is a round trip and a sync: 2.3 ms. A request adds the client's round trip, and half of one between shards. A trade within a shard is one commit, a spread one eight, and a `lifecycle` trade at least five.
+An entry needs a round trip and two syncs, which is 1,090 µs of CPU time, and a call half a round trip on its node. That gives the least CPU time at the measured number of entries, without any computing or frames.
+The storm needs its compilation, and 2.4 µs in the hub's sandbox for each waiter.
+
+## The table
+
+| | `settlement` | With `--placement near` | `lifecycle`, 10,000 trades/s |
+|---|---|---|---|
+| **A trade: median; slowest 1%, ms** | 41; 125 | 6.4; 30 | 97; 292 |
+| The median's limit | 27 | 4.2 | 17, which 1,000 trades/s reach |
+| A single call: median; slowest 1%; limit | 5.7; 25; 4.2 | 5.6; 24; 4.2 | |
+| **Trades' worst 1 s p99: in the upgrade; before it** | 159; 136 | 36; 30 | 453 |
+| **Waiters resubscribed; limit, s** | 10.2; 2.0 | 12.2; 1.4 | |
+| CPU time of a message or trade: the node's; the machines'; their limit, µs | 1,020; 2,340; 1,080 | 610; 1,420; 620 | 4,320; 8,830; 2,800 |
+| Its log entries; packets; syncs | 0.82; 3.7; 2.0 | 0.40; 1.5; 1.1 | 2.3; 18; 5.4 |
+| *Phases: when 50%, 90% and all of the machines had finished, s* | | | |
+| Forming the cluster | 1.2; 1.3; 1.4 | 1.3; 1.4; 2.5 | 1.2; 1.3; 1.4 |
+| Loading the hub's new module, on its three nodes | all in 1.6 | all in 1.0 | |
+| Handling the rejections, from the request | 10.0; 10.1; 10.2 | 11.8; 12.0; 12.0 | |
+| Clean-up, on the hub's nodes only | all in 13.8 | all in 16.1 | |
+| Upgrading 300 members | 5.1; 5.4; 5.6 | 2.6; 3.0; 3.1 | |
+| *Machines under steady load: 50%; 90%; last* | | | |
+| Busy, % of both cores | 36; 45; 57 | 17; 40; 65 | 55; 71; 78 |
+| Taken by the host, % | 3; 27; 49 | 1; 12; 51 | 3; 13; 49 |
+| The worker has work, % of the time | 18; 24; 35 | 5; 20; 55 | 43; 90; 94 |
+| The log is syncing, % of the time | 41; 65; 75 | 20; 45; 70 | 48; 55; 72 |
+| An entry waits for its proposal, ms | 0.5; 0.9; 1.4 | 0.5; 0.9; 1.0 | 1.0; 3.2; 4.6 |
+| It then waits for its commit, ms | 2.8; 4.7; 8.2 | 2.5; 4.4; 7.1 | 3.8; 6.5; 11.1 |
+| *Shares of the busy time, %* | | with `--cross-market 0.1` | |
+| Computing in the node | | 24 | 37 |
+| Sending and receiving: sockets; tunnel | | 4; 30 | 4; 28 |
+| Disk | | 23 | 16 |
+| Wake-ups, interrupts and the recorder | | 20 | 15 |
+
+With `--cross-market 0.1`, `near` had a median of 6.1 ms, 45 ms in the upgrade, and a storm of 7.3 s. One second before its upgrade had 151 ms.
+
+`lifecycle`, pushed until it breaks, in two runs of seed 9101 with steps of 4 to 8 s:
+
+| Offered trades/s | 1,000 | 3,000 | 5,000 | 7,500 | 10,000 | 15,000 | 20,000 | 30,000 |
+|---|---|---|---|---|---|---|---|---|
+| Completed | 995 | 2,999 | 4,927 | 7,395 | 9,948 | 13,829 | 15,954 | 16,352 |
+| Median; p99, ms | 18; 59 | 37; 108 | 49; 215 | 69; 169 | 97; 292 | 152; refusals | 242; refusals | refusals |
+
+No admitted trade missed its deadline. With seed 9102, whose skew sends more to one hub, 10,000 offered gave 8,779: that hub started 2,150 a second, on a machine that lost 22% to its host.
+
+## What it shows
+
+**`settlement` mostly waits, and for the network.** Half of the machines are two thirds idle. A single call's 5.7 ms are the client's round trip (1.9), room in the pipeline (0.5) and the commit (2.8). Medians are within 1.5 times the limit.
+
+**Its tail is slower machines.** About six of the 80 lose over 30% of their time to their hosts, in stalls too short for [the starvation share](starved-leaders.md). Each leads over 1% of the calls, so they set the p99. The loss persists:
+
+| Steal time in one second, % | 0 to 5 | 10 to 15 | 20 to 25 | 30 to 35 | Over 45 |
+|---|---|---|---|---|---|
+| Seconds of a leader | 1,545 | 95 | 60 | 55 | 52 |
+| Their median wait for an entry, ms | 2.9 | 3.7 | 4.6 | 6.1 | 9.1 |
+| Median steal time in the next 5 s, % | 1 | 10 | 21 | 29 | 48 |
+
+**The storm has no tail: every machine waits for the hub.** Its worker has work for 93% of the time, but runs for 55%, because the tunnel, the disk and RocksDB need the same two cores.
+Of that machine's busy time, the node computes for 38% and RocksDB for 23%. Its steady 2,500 calls/s already take 57 to 65% of the machine. The storm is 5 to 9 times its limit.
+
+**CPU time is packets and syncs.** Computing is a quarter of it. The third replica causes half of the replication packets and a third of the syncs. With `--spare-append-delay-ms 40`, `near` used
+500 µs in the node and 1,070 on the machines, with a median of 6.5 ms, a p99 of 24 and a storm of 7.5 s.
+
+**`lifecycle`'s last machines have more work.** The eight busiest are the hubs'. Each handles over 4,000 peer packets and 1,250 trades a second, and its worker has work for over 90% of the time, and runs for about 55%.
+A trade passes its hub three times, and an entry there takes 6 to 14 ms instead of 5.
