@@ -89,6 +89,19 @@ impl Kernel {
         (self.get_location(component) == self.shard).then(|| self.get_holder_id(component))
     }
 
+    /// The last known host of `sender`, or the shard of a session.
+    pub(crate) fn get_sender_location(&self, sender: Sender) -> ShardId {
+        match sender.holder.is_session() {
+            true => sender.shard,
+            false => self.get_location(sender.to_component()),
+        }
+    }
+
+    /// A signal for `sender` ends in its host, and its home passes it on. Any other shard drops it, so none can loop.
+    pub(crate) fn accepts_signals(&self, sender: Sender) -> bool {
+        sender.shard == self.shard || self.get_sender_location(sender) == self.shard
+    }
+
     /// The key of the rows of `sender`, if it is a component or session of this shard.
     pub(crate) fn find_local_sender(&self, sender: Sender) -> Option<HolderId> {
         match sender.holder.is_session() {

@@ -140,7 +140,7 @@ fn compare_queued_bytes(readers: &Readers) -> Differences {
             add_bytes(sender, -get_reported_bytes(sender.holder, bytes))
         });
         visit_rows(reader, |UsageKey(holder), usage| {
-            add_bytes(Sender::new(shard, holder), usage.queued_bytes as i64);
+            add_bytes(Sender::new(shard, holder), usage.queued_bytes);
         });
         visit_rows(reader, |SegmentKey(peer, sequence), segment| {
             let row =

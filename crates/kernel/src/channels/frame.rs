@@ -41,7 +41,7 @@ pub enum Item {
     Subscribe(PromiseId),
     /// Ends one count that the receiver keeps on the sender's behalf.
     Decrement(Identity),
-    /// A change of the bytes that the sender stores for a component of the receiver.
+    /// A change of the bytes that one shard stores for a holder. A receiver that is not its host passes it on.
     Charge(HolderId, i64),
     /// Where the resolver of a promise of the receiver is.
     Location(PromiseId, LocationReport),
@@ -215,8 +215,8 @@ pub struct Signals {
     pub needs_exit_ack: bool,
     /// The sender has the next segment and defers it, so the channel is not stalled.
     pub has_deferred_segments: bool,
-    /// The sender's storage quota, for each component whose rows there exceed it. `None` ends that.
-    pub exceeded_quotas: BTreeMap<HolderId, Option<u64>>,
+    /// A shard's storage quota, for each component whose rows there exceed it. `None` ends that.
+    pub exceeded_quotas: BTreeMap<(HolderId, ShardId), Option<u64>>,
     /// The components for which the sender requests an element of `exceeded_quotas`.
     pub quota_queries: Vec<HolderId>,
     /// The backlogs of the receiver's components that exceed their credit, or that were queried.

@@ -39,19 +39,19 @@ impl Kernel {
             self.downstream.record_refusal(key, refusal, self.now.monotonic);
         }
         for ((component, sink), size) in frame.signals.queue_sizes {
-            self.receive_queue_size(component, sink, size);
+            self.receive_queue_report(component, sink, size);
         }
         for ((holder, sink), message_bytes) in frame.signals.size_queries {
-            self.answer_size_query(Sender::new(peer, holder), sink, message_bytes);
+            self.answer_size_query(peer, holder, sink, message_bytes);
         }
-        for (component, quota_bytes) in frame.signals.exceeded_quotas {
-            self.receive_remote_quota(peer, component, quota_bytes);
+        for ((component, shard), quota_bytes) in frame.signals.exceeded_quotas {
+            self.receive_remote_quota(shard, component, quota_bytes);
         }
         for signal in frame.signals.trees {
             self.receive_tree_signal(peer, signal);
         }
         for holder in frame.signals.quota_queries {
-            self.send_remote_quota(Sender::new(peer, holder));
+            self.send_remote_quota(peer, Sender::new(peer, holder));
         }
         for (sequence, payload) in (frame.first_sequence..u64::MAX).zip(frame.segments) {
             self.receive_segment(peer, frame.sender_epoch, sequence, payload);
@@ -187,8 +187,8 @@ impl Kernel {
             | Item::SenderAnswer(..) => self.receive_ordering_item(peer, item),
             Item::Move(component, signal) => self.receive_move_signal(peer, component, *signal),
             Item::ChargeFence(session) => self.send_item(peer, Item::Charge(session, -1)),
-            Item::Charge(component, delta_bytes) => {
-                self.adjust_queued_bytes(component, delta_bytes)
+            Item::Charge(holder, delta_bytes) => {
+                self.report_charge(self.get_sender(holder), delta_bytes)
             }
         }
     }

@@ -22,7 +22,7 @@ use crate::{
     replacement::create_loss_rejection,
     storage::{
         rows::{Event, Referent, Status},
-        schema::{ChargeKey, EntryKey, PromiseKey},
+        schema::{ChargeKey, ComponentKey, EntryKey, PromiseKey},
     },
     transaction::{check_limit, check_method_name, check_name_kind, check_value_size},
 };
@@ -204,15 +204,23 @@ impl Kernel {
     /// Other shards cannot withdraw what this shard has charged.
     fn validate_charge(&mut self, holder: HolderId, delta_bytes: i64) -> Result<(), String> {
         let sender = self.get_sender(holder);
+        if self.find_local_sender(sender).is_none() {
+            return Ok(());
+        }
         if !holder.is_session() {
             self.validate_component(self.get_component_id(holder))?;
         }
         let own_bytes = self.store.get(ChargeKey(sender)).copied().unwrap_or(0);
-        let bytes = (self.store.get_usage(holder).queued_bytes as i64).saturating_add(delta_bytes);
-        require_condition(
-            (get_reported_bytes(holder, own_bytes)..MAX_QUEUED_BYTES).contains(&bytes),
-            || format!("delta_bytes={delta_bytes} is out of range for holder={sender}"),
-        )
+        let bytes = self.store.get_usage(holder).queued_bytes.saturating_add(delta_bytes);
+        // A move can reorder the changes, even beyond the exit record and its route.
+        let may_have_moved = !holder.is_session()
+            && (self.store.routes.find_route(sender.to_component()).is_some()
+                || self.store.get(ComponentKey(holder)).is_none());
+        let min_bytes =
+            if may_have_moved { -MAX_QUEUED_BYTES } else { get_reported_bytes(holder, own_bytes) };
+        require_condition((min_bytes..MAX_QUEUED_BYTES).contains(&bytes), || {
+            format!("delta_bytes={delta_bytes} is out of range for holder={sender}")
+        })
     }
 
     /// Skips `item`. Its sender gets back the counts of its slots, and any answer that it awaits.

@@ -213,7 +213,7 @@ impl Kernel {
         let usage = self.store.get_usage(holder);
         let storage = StorageUsage {
             state_bytes: usage.get_state_bytes(),
-            queued_bytes: usage.queued_bytes,
+            queued_bytes: usage.get_queued_bytes(),
             quota_bytes: self.get_storage_quota(holder),
         };
         let Usage { live: counts, .. } = usage;

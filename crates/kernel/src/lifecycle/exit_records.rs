@@ -148,7 +148,7 @@ impl Kernel {
 
     fn is_exit_record_used(&mut self, component: HolderId) -> bool {
         let usage = self.store.get(UsageKey(component));
-        usage.is_some_and(|usage| usage.dead_letter_count > 0 || usage.queued_bytes > 0)
+        usage.is_some_and(|usage| usage.dead_letter_count > 0 || usage.queued_bytes != 0)
     }
 
     pub(crate) fn run_exit_record_step(&mut self) -> TaskState {

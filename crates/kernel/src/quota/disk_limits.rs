@@ -51,7 +51,7 @@ impl Kernel {
             .get_local_quota(component)
             .min(tree_share)
             .min(self.config.storage_quota_bytes);
-        let get_queued_bytes = || self.store.get_usage(component).queued_bytes;
+        let get_queued_bytes = || self.store.get_usage(component).get_queued_bytes();
         let remote =
             self.disk_limits.check_remote_quota(self.now.monotonic, component, get_queued_bytes);
         let Some((remote_quota, queried_shard)) = remote else { return local_quota };
@@ -68,7 +68,7 @@ impl Kernel {
         self.scheduler.block_lane(component, Lane::Notifications);
         if quota_bytes < self.get_majority_quota() {
             let usage = self.store.get_usage(component);
-            let used_bytes = usage.get_state_bytes() + usage.queued_bytes;
+            let used_bytes = usage.get_total_bytes();
             self.disk_limits.grant_quota(component, quota_bytes, used_bytes);
         }
         self.disk_limits.warn_of_wait(now, self.get_component_id(component));
@@ -100,7 +100,7 @@ impl Kernel {
     /// Tells the shard of `sender` if its rows in this shard exceed the quota here.
     pub(crate) fn enforce_remote_quota(&mut self, sender: Sender) {
         if self.find_exceeded_quota(sender).is_some() {
-            self.send_remote_quota(sender);
+            self.send_remote_quota(self.get_sender_location(sender), sender);
         }
     }
 
@@ -109,12 +109,20 @@ impl Kernel {
         (*self.store.get(ChargeKey(sender))? > quota_bytes).then_some(quota_bytes)
     }
 
-    pub(crate) fn send_remote_quota(&mut self, sender: Sender) {
+    pub(crate) fn send_remote_quota(&mut self, peer: ShardId, sender: Sender) {
         let quota_bytes = self.find_exceeded_quota(sender);
-        self.channels
-            .get_signals_mut(sender.shard)
-            .exceeded_quotas
-            .insert(sender.holder, quota_bytes);
+        self.signal_quota(peer, sender, self.shard, quota_bytes);
+    }
+
+    fn signal_quota(
+        &mut self,
+        peer: ShardId,
+        sender: Sender,
+        shard: ShardId,
+        quota_bytes: Option<u64>,
+    ) {
+        let quotas = &mut self.channels.get_signals_mut(peer).exceeded_quotas;
+        quotas.insert((sender.to_holder(peer), shard), quota_bytes);
     }
 
     pub(crate) fn receive_remote_quota(
@@ -123,9 +131,15 @@ impl Kernel {
         component: HolderId,
         quota_bytes: Option<u64>,
     ) {
-        let quota_bytes =
-            quota_bytes.filter(|_| self.store.get_live_incarnation(component).is_some());
-        self.disk_limits.set_remote_quota(self.now.monotonic, shard, component, quota_bytes);
+        let sender = self.get_sender(component);
+        let host = self.get_sender_location(sender);
+        if host == self.shard && shard != self.shard {
+            let quota_bytes =
+                quota_bytes.filter(|_| self.store.get_live_incarnation(component).is_some());
+            self.disk_limits.set_remote_quota(self.now.monotonic, shard, component, quota_bytes);
+        } else if host != self.shard && self.accepts_signals(sender) {
+            self.signal_quota(host, sender, shard, quota_bytes);
+        }
     }
 
     /// Returns false if the spawn of `component` has to wait for space.

@@ -131,15 +131,21 @@ impl Kernel {
         if *total_bytes == 0 {
             self.store.delete(ChargeKey(sender));
         }
-        match reported_delta {
-            0 => {}
-            delta if let Some(holder) = self.find_local_sender(sender) => {
-                self.adjust_queued_bytes(holder, delta)
-            }
-            delta => {
-                self.send_item(sender.shard, Item::Charge(sender.holder, delta));
+        if reported_delta != 0 {
+            self.report_charge(sender, reported_delta);
+            if self.find_local_sender(sender).is_none() {
                 self.enforce_remote_quota(sender);
             }
+        }
+    }
+
+    /// Takes a change to the usage of `sender`, or to the next shard on the way there. A move can reorder the changes.
+    pub(crate) fn report_charge(&mut self, sender: Sender, delta_bytes: i64) {
+        match self.get_sender_location(sender) {
+            host if host == self.shard => {
+                self.adjust_queued_bytes(sender.to_holder(host), delta_bytes)
+            }
+            host => self.send_item(host, Item::Charge(sender.to_holder(host), delta_bytes)),
         }
     }
 
@@ -155,13 +161,15 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn adjust_queued_bytes(&mut self, component: HolderId, delta_bytes: i64) {
+    fn adjust_queued_bytes(&mut self, component: HolderId, delta_bytes: i64) {
         if component.is_session() {
             return self.charge_session_messages(component, delta_bytes);
         }
-        adjust_count(&mut self.store.get_usage_mut(component).queued_bytes, delta_bytes);
+        let queued_bytes = &mut self.store.get_usage_mut(component).queued_bytes;
+        *queued_bytes += delta_bytes;
+        let has_ended = *queued_bytes == 0;
         self.update_tree_storage(component);
-        if delta_bytes < 0 {
+        if has_ended {
             self.review_exit_record(component);
         }
     }

@@ -114,7 +114,7 @@ impl Replacements {
     /// Withdraws what the lost shards had charged, and expects the survivors to withdraw theirs.
     fn balance_charges(&mut self, Sender { shard, holder }: Sender, balance_bytes: i64) {
         if balance_bytes < 0 && self.is_lost(shard) {
-            let usage = Usage { queued_bytes: balance_bytes.unsigned_abs(), ..Usage::default() };
+            let usage = Usage { queued_bytes: -balance_bytes, ..Usage::default() };
             self.put_row(shard, UsageKey(holder), usage);
         } else if balance_bytes > 0 {
             self.send_item(shard, Item::Charge(holder, -balance_bytes));

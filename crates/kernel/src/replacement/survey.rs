@@ -154,7 +154,7 @@ impl Survey {
 
     fn read_charges(&mut self, shard: ShardId, reader: &dyn StateReader) {
         visit_rows(reader, |UsageKey(holder), usage| {
-            self.add_charge_balance(Sender::new(shard, holder), usage.queued_bytes as i64);
+            self.add_charge_balance(Sender::new(shard, holder), usage.queued_bytes);
         });
         visit_rows(reader, |ChargeKey(sender), bytes| {
             self.add_charge_balance(sender, -get_reported_bytes(sender.holder, bytes))

@@ -436,7 +436,7 @@ impl Kernel {
         }
         let queued_bytes = self.store.get_usage(session).queued_bytes;
         self.sweep_holder(session);
-        self.charge_session_messages(session, queued_bytes as i64);
+        self.charge_session_messages(session, queued_bytes);
     }
 
     /// An HTTP caller can still ask for a stored key under `id`.

@@ -169,7 +169,7 @@ impl Kernel {
     /// A closed session is charged only for its messages.
     pub(super) fn measure_session(&mut self, session: HolderId) -> SessionUsage {
         let (import_count, queued_bytes) = (self.store.get(UsageKey(session)))
-            .map_or((0, 0), |usage| (usage.live.imports, usage.queued_bytes));
+            .map_or((0, 0), |usage| (usage.live.imports, usage.get_queued_bytes()));
         let Some(row) = self.store.get(SessionKey(session)) else {
             return SessionUsage { total: queued_bytes, ..SessionUsage::default() };
         };
@@ -217,7 +217,7 @@ impl Kernel {
     /// session stays in its client's account until it has none.
     pub(crate) fn charge_session_messages(&mut self, session: HolderId, delta_bytes: i64) {
         let queued_bytes = &mut self.store.get_usage_mut(session).queued_bytes;
-        *queued_bytes = queued_bytes.saturating_add_signed(delta_bytes);
+        *queued_bytes = queued_bytes.saturating_add(delta_bytes).max(0);
         let has_charges = *queued_bytes > 0;
         if let Some(client) = session.as_client()
             && has_charges

@@ -129,8 +129,10 @@ impl RecordRole {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     pub live: LiveCounts,
-    /// The sum of what all shards have reported; see [`crate::quota`].
-    pub queued_bytes: u64,
+    /// The sum of what all shards have reported; see [`crate::quota`]. It is negative while a decrease has overtaken an
+    /// increase that a former host has yet to pass on.
+    #[serde(with = "twos_complement")]
+    pub queued_bytes: i64,
     /// Only format versions before 4 counted spawns.
     pub spawn_count: u64,
     pub trap_count: u64,
@@ -145,5 +147,27 @@ impl Usage {
     /// What counts toward the storage quota besides `queued_bytes`.
     pub fn get_state_bytes(&self) -> u64 {
         self.live.get_state_bytes()
+    }
+
+    pub fn get_queued_bytes(&self) -> u64 {
+        self.queued_bytes.max(0) as u64
+    }
+
+    /// What counts toward the storage quota.
+    pub fn get_total_bytes(&self) -> u64 {
+        self.get_state_bytes() + self.get_queued_bytes()
+    }
+}
+
+/// Encodes an `i64` like the `u64` that format version 3 stored.
+mod twos_complement {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(value: &i64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u64(value.cast_unsigned())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::Error> {
+        u64::deserialize(deserializer).map(u64::cast_signed)
     }
 }

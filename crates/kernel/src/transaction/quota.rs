@@ -30,7 +30,7 @@ impl Scope<'_> {
         purpose: &Purpose,
     ) -> Result<(), Trap> {
         let usage = self.store.get(UsageKey(self.holder));
-        let used_bytes = usage.map_or(0, |usage| usage.get_state_bytes() + usage.queued_bytes);
+        let used_bytes = usage.map_or(0, |usage| usage.get_total_bytes());
         let transient_bytes = usage.map_or(0, |usage| usage.live.transient_bytes);
         let added_bytes = self.count_added_bytes();
         if used_bytes + added_bytes <= quota_bytes {

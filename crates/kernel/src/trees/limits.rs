@@ -96,7 +96,7 @@ impl Kernel {
 
     fn measure_storage_bytes(&mut self, component: HolderId) -> u64 {
         let usage = self.store.get(UsageKey(component));
-        let bytes = usage.map_or(0, |usage| usage.get_state_bytes() + usage.queued_bytes);
+        let bytes = usage.map_or(0, |usage| usage.get_total_bytes());
         bytes.next_multiple_of(CHARGE_UNIT_BYTES)
     }
 

@@ -38,7 +38,7 @@ pub struct TerminatedTree {
     unscanned: KeyRange,
 }
 
-/// Between the shard of `tree` and another.
+/// Between the host of `tree` and another shard.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum TreeSignal {
     Terminate {
@@ -54,8 +54,8 @@ pub enum TreeSignal {
 
 #[derive(Default)]
 pub(super) struct TreeTerminations {
-    /// Those with `unscanned` rows.
-    unfinished_trees: BTreeSet<ComponentId>,
+    /// Those with `unscanned` rows, each with the shard that awaits the confirmation. A new leader is asked again.
+    unfinished_trees: BTreeMap<ComponentId, ShardId>,
     /// The shards that have confirmed each request in progress. A new leader asks them again.
     confirmations: BTreeMap<ComponentId, BTreeSet<ShardId>>,
 }
@@ -130,7 +130,7 @@ impl Kernel {
     fn list_unconfirmed_shards(&self, tree: ComponentId) -> BTreeSet<ShardId> {
         let TreeTerminations { unfinished_trees, confirmations } = &self.trees.terminations;
         let peers = self.lifecycle.get_shards().difference(&confirmations[&tree]).copied();
-        let own_shard = unfinished_trees.contains(&tree).then_some(self.shard);
+        let own_shard = unfinished_trees.contains_key(&tree).then_some(self.shard);
         peers.filter(|shard| *shard != self.shard).chain(own_shard).collect()
     }
 
@@ -145,10 +145,11 @@ impl Kernel {
 
     pub(crate) fn receive_tree_signal(&mut self, peer: ShardId, signal: TreeSignal) {
         match signal {
-            TreeSignal::Terminate { tree, reason } if self.get_location(tree) == peer => {
+            TreeSignal::Terminate { tree, reason } if self.find_local_holder(tree).is_none() => {
                 self.record_terminated_tree(tree, &reason);
-                if !self.trees.terminations.unfinished_trees.contains(&tree) {
-                    self.confirm_tree_termination(tree);
+                match self.trees.terminations.unfinished_trees.get_mut(&tree) {
+                    Some(host) => *host = peer,
+                    None => self.confirm_tree_termination(peer, tree),
                 }
             }
             // Otherwise the peer is asked again, until this shard knows every shard that it knows.
@@ -161,8 +162,7 @@ impl Kernel {
         }
     }
 
-    fn confirm_tree_termination(&mut self, tree: ComponentId) {
-        let host = self.get_location(tree);
+    fn confirm_tree_termination(&mut self, host: ShardId, tree: ComponentId) {
         if host == self.shard {
             return self.receive_tree_confirmation(self.shard, tree);
         }
@@ -180,13 +180,14 @@ impl Kernel {
     }
 
     fn start_tree_scan(&mut self, tree: ComponentId) {
-        self.trees.terminations.unfinished_trees.insert(tree);
+        self.trees.terminations.unfinished_trees.insert(tree, self.shard);
         self.wake_task(Task::for_shard(TaskKind::TreeScan, WorkClass::Foreground));
     }
 
     /// Examines one page of members.
     pub(crate) fn run_tree_scan_step(&mut self) -> TaskState {
-        let Some(&tree) = self.trees.terminations.unfinished_trees.first() else {
+        let Some((&tree, &host)) = self.trees.terminations.unfinished_trees.first_key_value()
+        else {
             return TaskState::Idle;
         };
         let row = self.store.get_slot(TerminatedTreeKey(tree)).take();
@@ -200,7 +201,7 @@ impl Kernel {
         }
         if row.unscanned.is_empty() {
             self.trees.terminations.unfinished_trees.remove(&tree);
-            self.confirm_tree_termination(tree);
+            self.confirm_tree_termination(host, tree);
         }
         self.store.insert(TerminatedTreeKey(tree), row);
         TaskState::from_readiness(!self.trees.terminations.unfinished_trees.is_empty())

@@ -42,8 +42,8 @@ const NOTIFICATION_BYTES: u64 = 2 * ITEM_BYTES;
 pub enum Sink {
     /// A lane of a component's inbox, with the flow queue that leads to it.
     Lane(ComponentId, Lane),
-    /// The flow queue of the results for a holder.
-    Results(Sender),
+    /// The flow queue of the results for the promises that a holder has created in a shard.
+    Results(ShardId, HolderId),
     /// The messages that wait for a promise.
     Promise(PromiseId),
     /// The sender's own notifications and due timers.
@@ -131,9 +131,7 @@ impl Meter<'_> {
                     Destination::Component(HolderId::from_component(host, target)),
                 )
             }
-            Sink::Results(creator) => {
-                self.measure_flow(creator.shard, Destination::Results(creator.holder))
-            }
+            Sink::Results(peer, creator) => self.measure_flow(peer, Destination::Results(creator)),
             Sink::Promise(promise) => {
                 let Some(row) = self.store.get(PromiseKey(promise)) else {
                     return QueueSize::EMPTY;
@@ -218,7 +216,8 @@ fn count_demands(
         .iter_messages()
         .map(|message| (list_message_sinks(store, message), get_message_bytes(message)));
     let results = transaction.iter_resolutions().map(|(resolver, outcome)| {
-        ([Some(Sink::Results(resolver.get_creator())), None], get_result_bytes(outcome))
+        let sink = Sink::Results(resolver.promise.shard, resolver.creator);
+        ([Some(sink), None], get_result_bytes(outcome))
     });
     // One watcher only replaces the delivered event.
     let watchers = transaction
@@ -333,7 +332,7 @@ impl Kernel {
                 self.report_queue_size(sender, Sink::Starts, size);
             }
             (_, Destination::Results(creator)) => {
-                self.open_balance(holder, Sink::Results(Sender::new(peer, creator)), ITEM_BYTES);
+                self.open_balance(holder, Sink::Results(peer, creator), ITEM_BYTES);
             }
             _ => {}
         }
@@ -353,23 +352,35 @@ impl Kernel {
 
     /// The results that `decider` sends to `session` need disk space that this shard lacks.
     pub(crate) fn exhaust_result_credit(&mut self, decider: Sender, session: Sender) {
-        self.report_queue_size(decider, Sink::Results(session), QueueSize::EXHAUSTED);
+        let sink = Sink::Results(session.shard, session.holder);
+        self.report_queue_size(decider, sink, QueueSize::EXHAUSTED);
     }
 
     fn report_queue_size(&mut self, sender: Sender, sink: Sink, size: QueueSize) {
         match self.find_local_sender(sender) {
             Some(holder) => self.receive_queue_size(holder, sink, size),
-            None => {
-                _ = self
-                    .channels
-                    .get_signals_mut(sender.shard)
-                    .queue_sizes
-                    .insert((sender.holder, sink), size)
-            }
+            None => self.send_queue_size(self.get_sender_location(sender), sender, sink, size),
         }
     }
 
-    pub(super) fn receive_queue_size(&mut self, component: HolderId, sink: Sink, size: QueueSize) {
+    fn send_queue_size(&mut self, peer: ShardId, sender: Sender, sink: Sink, size: QueueSize) {
+        let sizes = &mut self.channels.get_signals_mut(peer).queue_sizes;
+        sizes.insert((sender.to_holder(peer), sink), size);
+    }
+
+    pub(super) fn receive_queue_report(
+        &mut self,
+        component: HolderId,
+        sink: Sink,
+        size: QueueSize,
+    ) {
+        let sender = self.get_sender(component);
+        if self.accepts_signals(sender) {
+            self.report_queue_size(sender, sink, size);
+        }
+    }
+
+    fn receive_queue_size(&mut self, component: HolderId, sink: Sink, size: QueueSize) {
         let (now, has_credit) =
             (self.now.monotonic, size.get_weighted_bytes() <= self.config.flow_credit_bytes);
         let account = match has_credit {
@@ -383,10 +394,17 @@ impl Kernel {
         }
     }
 
-    pub(super) fn answer_size_query(&mut self, sender: Sender, sink: Sink, message_bytes: u64) {
+    pub(super) fn answer_size_query(
+        &mut self,
+        peer: ShardId,
+        holder: HolderId,
+        sink: Sink,
+        message_bytes: u64,
+    ) {
+        let sender = Sender::new(peer, holder);
         if matches!(sink, Sink::Lane(target, _) if self.find_local_holder(target).is_some()) {
             let size = self.create_meter(sender).measure_queue(sink, message_bytes);
-            self.report_queue_size(sender, sink, size);
+            self.send_queue_size(peer, sender, sink, size);
         }
     }
 
