@@ -4,6 +4,8 @@
 //! counter that only rises within that epoch. Counters are never stored or rolled back, so
 //! neither a crash nor a failed transaction can make a name appear twice.
 //!
+//! A component that has moved has epochs of its own, which follow its host's: see [`NameOrigin`].
+//!
 //! A local name's `counter` is `lifetime << 44 | serial`. The lifetime is the incarnation that a
 //! transient object or a resolver belongs to, and 0 otherwise. An abandoned object is therefore
 //! recognised from its name alone, and the sweeper leaves no row behind for it.
@@ -12,6 +14,7 @@
 //! incarnations, so they hold their order group in the bits of the lifetime.
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, NameKind};
 use vatwork_types::ShardId;
 
@@ -70,6 +73,18 @@ pub fn has_ended(name: LocalName, incarnation: Incarnation) -> bool {
     (DURABLE + 1..incarnation).contains(&get_lifetime(name))
 }
 
+/// Derives the epochs of a component from those of the host that it has moved to.
+///
+/// Invariant: they exceed every epoch that the component has had before, whichever leader of the host imports it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NameOrigin {
+    /// Added to the sequence number of the host's epoch, with wrapping.
+    sequence_offset: u32,
+    /// The component keeps this generation while the host has `host_generation`. A move is thus no rewind, and hides none.
+    generation: u32,
+    host_generation: u32,
+}
+
 /// Issues the names of one epoch.
 #[derive(Default)]
 pub struct NameAllocator {
@@ -80,12 +95,48 @@ pub struct NameAllocator {
     /// At least the last serial of every live holder that is not in `serials`.
     max_evicted_serial: u64,
     needs_new_epoch: bool,
+    /// A copy of the table `name_origins`.
+    origins: FxHashMap<HolderId, NameOrigin>,
 }
 
 impl NameAllocator {
     /// `epoch` must be committed.
-    pub fn new(epoch: u64) -> Self {
-        Self { epoch, ..Self::default() }
+    pub fn begin_epoch(&mut self, epoch: u64) {
+        *self = Self { epoch, origins: std::mem::take(&mut self.origins), ..Self::default() };
+    }
+
+    /// The epoch of the names that `holder` is issued now.
+    fn get_name_epoch(&self, holder: HolderId) -> u64 {
+        let Some(origin) = self.origins.get(&holder) else { return self.epoch };
+        let is_rewound = origin.host_generation != self.get_generation();
+        let generation = if is_rewound { self.get_generation() } else { origin.generation };
+        u64::from(generation) << 32
+            | u64::from((self.epoch as u32).wrapping_add(origin.sequence_offset))
+    }
+
+    /// It changes whenever the state of `component` may have been rewound.
+    pub fn get_component_generation(&self, component: HolderId) -> u32 {
+        (self.get_name_epoch(component) >> 32) as u32
+    }
+
+    /// For `component`, which is issued no further name here, in a shard that has committed `host_epoch`.
+    pub fn derive_origin(&self, component: HolderId, host_epoch: u64) -> NameOrigin {
+        let sequence =
+            (self.get_name_epoch(component) as u32).checked_add(1).expect("epochs are exhausted");
+        NameOrigin {
+            sequence_offset: sequence.wrapping_sub(host_epoch as u32),
+            generation: self.get_component_generation(component),
+            host_generation: (host_epoch >> 32) as u32,
+        }
+    }
+
+    pub fn set_origin(&mut self, component: HolderId, origin: NameOrigin) {
+        self.origins.insert(component, origin);
+    }
+
+    /// Returns whether `component` had one.
+    pub fn remove_origin(&mut self, component: HolderId) -> bool {
+        self.origins.remove(&component).is_some()
     }
 
     /// 0 until the first epoch is committed.
@@ -126,16 +177,18 @@ impl NameAllocator {
         *serial += 1;
         assert!(self.epoch != 0 && *serial < 1 << SERIAL_BITS, "no committed epoch has names left");
         self.needs_new_epoch |= *serial >= RENEWAL_SERIAL;
-        compose_name(kind, lifetime, self.epoch, *serial)
+        let serial = *serial;
+        compose_name(kind, lifetime, self.get_name_epoch(holder), serial)
     }
 
     /// False for a name that is certainly forged.
     pub fn could_have_issued(&self, holder: HolderId, name: LocalName) -> bool {
-        if name.epoch == self.epoch {
+        let epoch = self.get_name_epoch(holder);
+        if name.epoch == epoch {
             return (1..=self.serials.get(&holder).copied().unwrap_or(self.max_evicted_serial))
                 .contains(&get_serial(name));
         }
-        (holder.epoch as u32..self.epoch as u32).contains(&(name.epoch as u32))
+        (holder.epoch as u32..epoch as u32).contains(&(name.epoch as u32))
     }
 
     /// `holder` has ended, so it is never issued another name.
@@ -148,9 +201,29 @@ impl NameAllocator {
 mod tests {
     use super::*;
 
+    fn create_allocator(epoch: u64) -> NameAllocator {
+        NameAllocator { epoch, ..NameAllocator::default() }
+    }
+
+    #[test]
+    fn moved_component_keeps_its_generation_and_never_gets_an_earlier_epoch() {
+        let (mut source, mut host) = (create_allocator(7 << 32 | 50), create_allocator(3));
+        let holder = source.allocate_holder(HolderKind::Component);
+        let old_name = source.allocate_name(holder, NameKind::Timer, DURABLE);
+        host.set_origin(holder, source.derive_origin(holder, 3));
+        for (host_epoch, expected) in
+            [(3, 7 << 32 | 51), (4, 7 << 32 | 52), (9 << 32 | 5, 9 << 32 | 53)]
+        {
+            host.begin_epoch(host_epoch);
+            assert_eq!(host.allocate_name(holder, NameKind::Timer, DURABLE).epoch, expected);
+            assert!(host.could_have_issued(holder, old_name));
+            assert!(!host.could_have_issued(holder, LocalName { epoch: expected + 1, ..old_name }));
+        }
+    }
+
     #[test]
     fn serial_table_is_bounded_and_evicted_holders_never_repeat_a_name() {
-        let mut allocator = NameAllocator::new(1);
+        let mut allocator = create_allocator(1);
         let holders = (0..3 * MAX_TRACKED_HOLDER_COUNT)
             .map(|_| allocator.allocate_holder(HolderKind::Component));
         let mut last_names: Vec<_> =
@@ -173,7 +246,7 @@ mod tests {
 
     #[test]
     fn new_epoch_is_requested_long_before_serials_run_out() {
-        let mut allocator = NameAllocator::new(1);
+        let mut allocator = create_allocator(1);
         let holder = allocator.allocate_holder(HolderKind::Component);
         allocator.serials.insert(holder, RENEWAL_SERIAL - 2);
         allocator.allocate_name(holder, NameKind::Object, MAX_INCARNATION);

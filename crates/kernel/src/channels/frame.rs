@@ -97,6 +97,9 @@ pub enum Item {
     Receipt(PromiseId),
     /// A step of the [move](crate::moves) of a component.
     Move(ComponentId, Box<crate::moves::MoveSignal>),
+    /// Rows of a component that moves to the receiver.
+    Image(Box<crate::moves::image::Page>),
+    OneWayFailure(Box<crate::delivery::one_way_results::OneWayFailure>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -157,6 +160,7 @@ impl Item {
                 (&message.arguments.slots[..], None)
             }
             Self::Settle(_, outcome) => (&[][..], Some(outcome)),
+            Self::Image(page) => (page.get_slots(), None),
             _ => (&[][..], None),
         };
         let slots = arguments.iter().chain(outcome.into_iter().flat_map(iter_outcome_slots));

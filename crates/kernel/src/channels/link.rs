@@ -40,12 +40,15 @@ pub enum WindowKind {
     Background,
     /// Items that come from flow queues.
     Queued,
+    /// The pages of components that move.
+    Images,
 }
 
 impl WindowKind {
     pub fn get_capacity_bytes(self, flow_credit_bytes: u64) -> u64 {
         match self {
             Self::Foreground => flow_credit_bytes,
+            Self::Images => flow_credit_bytes.div_ceil(2),
             Self::Background | Self::Queued => flow_credit_bytes.div_ceil(4),
         }
     }
@@ -67,9 +70,9 @@ pub struct Link {
     /// The stored segments that are not acknowledged. The open segment follows them.
     outbox: Range<u64>,
     open_segment: OpenSegment,
-    windows: [Window; 3],
+    windows: [Window; 4],
     /// For each window, the bytes reserved since an acknowledgement was requested or received.
-    unrequested_bytes: [u64; 3],
+    unrequested_bytes: [u64; 4],
     /// The sizes of the oldest unacknowledged segments that are in transit.
     in_transit: VecDeque<usize>,
     in_transit_bytes: usize,
@@ -130,7 +133,7 @@ impl Link {
     pub fn request_prompt_ack(&mut self, end: u64) -> bool {
         let is_new = self.prompt_ack_end < end;
         if is_new {
-            (self.prompt_ack_end, self.unrequested_bytes) = (end, [0; 3]);
+            (self.prompt_ack_end, self.unrequested_bytes) = (end, [0; 4]);
             self.signals.needs_prompt_ack = true;
         }
         is_new

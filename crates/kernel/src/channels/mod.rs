@@ -10,6 +10,7 @@ mod credit;
 pub mod deferral;
 pub mod flows;
 pub mod frame;
+mod images;
 mod link;
 mod receiver;
 mod shared_commits;
@@ -360,6 +361,7 @@ impl Kernel {
         self.channels.outbox_item_count -= item_count;
         self.schedule_flow_turn(peer);
         self.resume_departures();
+        self.resume_image_exports(peer);
     }
 
     /// Raises each peer's cursor past the segments that hold no unacknowledged message or result of `sender`.

@@ -154,6 +154,8 @@ impl Kernel {
                 self.inline_service_arguments(&mut request);
                 self.begin_spawn(request, Some(*ancestry));
             }
+            Item::Image(page) => self.import_page(peer, *page),
+            Item::OneWayFailure(failure) => self.record_one_way_failure(failure),
             Item::Chunk(chunk) => self.receive_chunk(peer, chunk),
             Item::ReleaseBody(body) => self.receive_body_release(peer, body),
             Item::Decider(holder) => *decider = holder,

@@ -22,7 +22,7 @@ use crate::{
     replacement::create_loss_rejection,
     storage::{
         rows::{Event, Referent, Status},
-        schema::{ChargeKey, ComponentKey, EntryKey, PromiseKey},
+        schema::{ChargeKey, ComponentKey, EntryKey, PromiseKey, ResidenceKey},
     },
     transaction::{check_limit, check_method_name, check_name_kind, check_value_size},
 };
@@ -105,6 +105,7 @@ impl Kernel {
             Item::CycleSearch(_)
             | Item::SenderAnswer(..)
             | Item::Round(_)
+            | Item::OneWayFailure(_)
             | Item::Chunk(_)
             | Item::ReleaseBody(_)
             | Item::Decider(_)
@@ -115,6 +116,7 @@ impl Kernel {
             | Item::Origin(..)
             | Item::Backlog(_)
             | Item::Confirmation(..) => Ok(()),
+            Item::Image(page) => self.validate_page(peer, page),
             Item::WatchProbe(probe) => self.validate_shard(probe.get_destination()),
             Item::Location(promise, _) | Item::Probe(promise, _) => {
                 self.validate_resolvable(*promise)
@@ -160,13 +162,17 @@ impl Kernel {
         require_condition(is_valid, || format!("{identity:?} does not exist"))
     }
 
-    fn validate_object(&mut self, ObjectId { owner, name }: ObjectId) -> Result<(), String> {
+    fn validate_object(
+        &mut self,
+        object @ ObjectId { owner, name }: ObjectId,
+    ) -> Result<(), String> {
         check_name_kind(name, &[NameKind::Object])?;
         let exists = if is_root(name) {
             name == get_root_name(HolderId::from_home(owner))
-        } else if let Some(holder) = self.find_local_holder(owner) {
-            let Some(incarnation) = self.store.get_live_incarnation(holder) else {
-                return self.validate_component(owner);
+        } else if let Some(holder) = self.find_object_holder(object) {
+            let Some(incarnation) = self.store.get_counting_incarnation(holder) else {
+                let has_moved = self.store.get(ResidenceKey(holder)).is_some();
+                return if has_moved { Ok(()) } else { self.validate_component(owner) };
             };
             has_ended(name, incarnation)
                 || self

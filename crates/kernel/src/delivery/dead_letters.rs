@@ -70,6 +70,10 @@ impl Kernel {
         event: Event,
         reason: &Reason<N>,
     ) {
+        self.store_dead_letter(component, event, describe_reason(reason));
+    }
+
+    pub(super) fn store_dead_letter(&mut self, component: HolderId, event: Event, cause: String) {
         let is_collected = self.store.find_collected_exit(component).is_some();
         let component = if is_collected { HolderId::KERNEL } else { component };
         if component == HolderId::KERNEL {
@@ -91,7 +95,6 @@ impl Kernel {
         usage.dead_letter_count += 1;
         usage.last_dead_letter_sequence += 1;
         let (sequence, unix_time_us) = (usage.last_dead_letter_sequence, self.now.unix_us);
-        let cause = describe_reason(reason);
         let summary = DeadLetter { sequence, unix_time_us, trace, entry_point, cause };
         if let Event::Notification { watcher, .. } = event
             && let Some(context) = self.format_context(component, watcher)

@@ -64,27 +64,42 @@ impl Store {
 impl Kernel {
     pub(crate) fn load_lanes(&mut self) {
         let keys = self.store.load_table();
-        for &LaneKey(component, lane) in &keys {
-            let request = (lane == Lane::Admin).then(|| self.store.peek_message(component, lane));
-            let spawn = request.filter(|request| request.target == Identity::Spawner);
-            let parent = spawn.map(|request| request.sender);
-            if let Some(parent) = parent {
-                self.admission.spawns.add_entries(parent, 1, self.now.monotonic);
-            }
-            self.open_inbox(component, parent.is_some());
-            let bounds = self.store.get(LaneKey(component, lane)).expect("lane was just loaded");
-            let length = (bounds.events.end - bounds.events.start) as i64;
-            let message_count = count_foreground_messages(lane, bounds);
-            self.admission.update_lane(component, (0, message_count), self.now.monotonic);
-            self.scheduler.update_lane(
-                component,
-                lane,
-                (None, classify_lane(lane, bounds)),
-                length,
-            );
-        }
+        keys.iter().for_each(|&LaneKey(component, lane)| self.load_lane(component, lane));
         self.load_held_results(&keys);
         self.load_timer_order(&keys);
+    }
+
+    /// Schedules a stored `lane`. Its events have left already if `component` is being exported.
+    pub(crate) fn load_lane(&mut self, component: HolderId, lane: Lane) {
+        let bounds = self.store.get(LaneKey(component, lane)).expect("lane has a row").clone();
+        let request = (lane == Lane::Admin)
+            .then(|| self.store.get(EventKey(component, lane, bounds.events.start)));
+        let parent = match request.flatten() {
+            Some(Event::Message(request)) if request.target == Identity::Spawner => {
+                Some(request.sender)
+            }
+            _ => None,
+        };
+        if let Some(parent) = parent {
+            self.admission.spawns.add_entries(parent, 1, self.now.monotonic);
+        }
+        self.open_inbox(component, parent.is_some());
+        self.replace_lane(component, lane, [&LaneBounds::default(), &bounds]);
+    }
+
+    /// The row of `lane`, which had `bounds`, has been exported.
+    pub(crate) fn unload_lane(&mut self, component: HolderId, lane: Lane, bounds: &LaneBounds) {
+        self.replace_lane(component, lane, [bounds, &LaneBounds::default()]);
+    }
+
+    /// Tells admission and the scheduler the old and the new `bounds` of `lane`.
+    fn replace_lane(&mut self, component: HolderId, lane: Lane, bounds: [&LaneBounds; 2]) {
+        let counts = bounds.map(|bounds| count_foreground_messages(lane, bounds));
+        self.admission.update_lane(component, counts.into(), self.now.monotonic);
+        let classes = bounds.map(|bounds| classify_lane(lane, bounds));
+        let [old_length, length] =
+            bounds.map(|bounds| (bounds.events.end - bounds.events.start) as i64);
+        self.scheduler.update_lane(component, lane, classes.into(), length - old_length);
     }
 
     fn open_inbox(&mut self, component: HolderId, is_spawning: bool) {

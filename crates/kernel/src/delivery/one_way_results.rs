@@ -5,10 +5,15 @@
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Outcome, Reason};
+use vatwork_types::ComponentId;
 
-use super::{forwarded_rejections::find_root_cause, routing::create_plain_value};
+use super::{
+    dead_letters::describe_reason, forwarded_rejections::find_root_cause,
+    routing::create_plain_value,
+};
 use crate::{
     Kernel,
+    channels::frame::Item,
     flow_control::downstream::Trace,
     identity::{HolderId, Identity, Message, PromiseId, Sender},
     storage::{rows::Event, schema::OneWayResultKey},
@@ -25,6 +30,16 @@ pub struct OneWayResult {
     sender: Sender,
     method: String,
     trace: Trace,
+}
+
+/// The rejection of such a result, on its way to the host of `component`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OneWayFailure {
+    component: ComponentId,
+    sender: Sender,
+    method: String,
+    trace: Trace,
+    cause: String,
 }
 
 impl Kernel {
@@ -55,15 +70,33 @@ impl Kernel {
             return;
         };
         // The termination of `component` ends its pending work, and is not a failure of the message.
-        let proof = self.get_proof(component);
-        if rejection.reason == (Reason::Terminated { proof }) {
-            return;
+        let component = self.get_component_id(component);
+        if !matches!(rejection.reason, Reason::Terminated { proof } if proof.as_proof() == Some(component))
+        {
+            let cause = describe_reason(find_root_cause(rejection));
+            self.record_one_way_failure(Box::new(OneWayFailure {
+                component,
+                sender,
+                method,
+                trace,
+                cause,
+            }));
         }
+    }
+
+    /// Passes `failure` on if its component has moved. The home knows the host if this shard does not.
+    pub(crate) fn record_one_way_failure(&mut self, failure: Box<OneWayFailure>) {
+        let Some(holder) = self.find_local_holder(failure.component) else {
+            return self
+                .send_item(self.get_location(failure.component), Item::OneWayFailure(failure));
+        };
+        let OneWayFailure { sender, method, trace, cause, .. } = *failure;
         let arguments = create_plain_value(&format!(
             "not kept: the message of sender={sender} ran, and its deferred result was rejected"
         ));
         let message = Message::new(sender, COMMITTED_TARGET, method, arguments, trace);
-        let reason = find_root_cause(rejection);
-        self.record_dead_letter(component, Event::Message(Box::new(message)), reason);
+        // The component may have been lost with its shard.
+        let holder = self.store.find_component(holder).map_or(HolderId::KERNEL, |_| holder);
+        self.store_dead_letter(holder, Event::Message(Box::new(message)), cause);
     }
 }

@@ -111,6 +111,7 @@ impl Kernel {
         let is_new = store.load_table::<HeaderKey>().is_empty();
         store.load_table::<EpochFenceKey>();
         store.load_routes();
+        store.load_residences();
         let header = store.get_header_mut();
         assert!(
             is_new || header.schema_version == SCHEMA_VERSION,

@@ -10,8 +10,8 @@ use vatwork_types::{
 
 use super::Kernel;
 use crate::{
-    forced_recovery::ForcedRecovery, names::NameAllocator, scheduler::WorkClass,
-    storage::schema::ConfirmedEpochKey, tuning::MIN_STEP_COST_NS,
+    forced_recovery::ForcedRecovery, scheduler::WorkClass, storage::schema::ConfirmedEpochKey,
+    tuning::MIN_STEP_COST_NS,
 };
 
 /// Writes that no output depends on are committed at once above this size.
@@ -148,7 +148,7 @@ impl LeaderStateMachine for Kernel {
         self.scheduler.get_bulk_window_mut().handle_applied(batch_number, now.monotonic);
         self.scheduler.release_batches(0..=batch_number, self.now.monotonic);
         if self.epoch_batch_number.take_if(|number| *number <= batch_number).is_some() {
-            self.names = NameAllocator::new(self.store.get_header_mut().epoch);
+            self.names.begin_epoch(self.store.get_header_mut().epoch);
             self.store.delete(ConfirmedEpochKey(()));
             self.statistics = ShardStatistics::default();
             self.resume_letter_report();

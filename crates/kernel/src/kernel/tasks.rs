@@ -57,6 +57,7 @@ impl Kernel {
             TaskKind::Frames(source) => self.run_frame_step(source),
             TaskKind::Garbage => self.run_garbage_step(),
             TaskKind::HeldTimers => self.run_held_timer_step(task.owner),
+            TaskKind::ImageExport => self.run_export_step(task.owner),
             TaskKind::Modules => self.run_module_step(),
             TaskKind::Moves => self.run_move_step(),
             TaskKind::Rejections => self.run_rejection_step(),

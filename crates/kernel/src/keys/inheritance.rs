@@ -1,5 +1,5 @@
 //! Gives a name's next component the scope of its predecessor, and a copy of the keys if it is
-//! deployed in another shard. The rows hold no reference, so a copy changes no count.
+//! deployed in another shard. A move copies them in the same way. The rows hold no reference, so a copy changes no count.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use vatwork_types::{
     request::RequestError,
 };
 
-use super::{MAX_TRANSIT_TIME, StoredKey, get_retention};
+use super::{ALARM_HOLDER, MAX_TRANSIT_TIME, StoredKey, get_retention};
 use crate::{
     Kernel,
     storage::{
@@ -27,7 +27,23 @@ impl Kernel {
         component: ComponentId,
         after: Option<KeyHash>,
     ) -> KeyPage {
-        let (scope, now_us) = (self.get_key_scope(component), self.get_service_time_us());
+        let scope = self.get_key_scope(component);
+        self.read_scope_keys(scope, after)
+    }
+
+    pub(crate) fn has_scope_keys(&mut self, scope: ComponentId) -> bool {
+        !self
+            .store
+            .scan_page::<UsedKeyKey>(&mut KeyRange::from_prefix::<UsedKeyKey>(scope), 1)
+            .is_empty()
+    }
+
+    pub(crate) fn read_scope_keys(
+        &mut self,
+        scope: ComponentId,
+        after: Option<KeyHash>,
+    ) -> KeyPage {
+        let now_us = self.get_service_time_us();
         let mut range = KeyRange::from_prefix::<UsedKeyKey>(scope);
         if let Some(hash) = after {
             range.skip_through(&UsedKeyKey(scope, hash).to_bytes());
@@ -55,6 +71,11 @@ impl Kernel {
         if self.store.get(KeyedSpawnKey(spawn_key.clone())).is_none() {
             *self.store.get_slot(SpawnScopeKey(spawn_key)) = Some(page.scope);
         }
+        self.store_key_page(page);
+        Ok(())
+    }
+
+    pub(crate) fn store_key_page(&mut self, page: KeyPage) {
         self.raise_key_horizon(page.horizon_us);
         for KeyRecord { hash, key, lifetime_us } in page.keys {
             let lifetime =
@@ -64,6 +85,16 @@ impl Kernel {
                 self.store_key(page.scope, hash, key, lifetime);
             }
         }
-        Ok(())
+    }
+
+    /// Deletes the first keys of `range`, which another shard now has, and advances it. The horizon stays.
+    pub(crate) fn delete_key_page(&mut self, range: &mut KeyRange) {
+        for (row_key, StoredKey { key, alarm }) in
+            self.store.scan_bounded_page::<UsedKeyKey>(range, MAX_PAGE_KEY_COUNT)
+        {
+            self.store.delete(row_key);
+            self.cancel_alarm(ALARM_HOLDER, alarm);
+            self.adjust_key_count(key.client, -1);
+        }
     }
 }

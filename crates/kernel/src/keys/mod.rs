@@ -21,7 +21,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use vatwork_types::{
     ClientId, ComponentId, SessionId,
-    keys::{KeyHash, UsedKey},
+    keys::{KeyHash, KeyRecord, UsedKey},
 };
 
 use crate::{
@@ -141,6 +141,7 @@ impl Kernel {
     }
 
     fn store_key(&mut self, scope: ComponentId, hash: KeyHash, key: UsedKey, lifetime: Duration) {
+        self.copy_new_key(scope, KeyRecord { hash, key, lifetime_us: lifetime.as_micros() as u64 });
         let alarm = self.schedule_alarm(ALARM_HOLDER, lifetime, Alarm::RemoveUsedKey(scope, hash));
         let slot = self.store.get_slot(UsedKeyKey(scope, hash));
         match slot.replace(StoredKey { key, alarm }) {

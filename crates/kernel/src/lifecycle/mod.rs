@@ -58,6 +58,11 @@ impl Lifecycle {
         self.placer.get_shards()
     }
 
+    /// `component` has terminated, or has left this shard.
+    pub fn remove_component(&mut self, component: HolderId) {
+        self.failed_migrations.remove(&component);
+    }
+
     /// If so, the slice must end, so that the clock is read.
     pub fn has_unmeasured_pause(&self) -> bool {
         self.unmeasured_pause.is_some()

@@ -31,6 +31,8 @@ use crate::{
 
 /// How often the engine is asked whether a compilation has ended.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Waits for the modules of the components that are to move here.
+const MOVE_WAITER: HolderId = HolderId::KERNEL;
 const MODULE_TASK: Task = Task::for_shard(TaskKind::Modules, WorkClass::Foreground);
 
 impl Kernel {
@@ -54,15 +56,68 @@ impl Kernel {
                 self.finish_module(hash, module)
             }
             Some(use_count) => match self.read_module(hash) {
-                // The previous leader wrote only some of its chunks.
-                None if use_count == 0 => {
-                    self.delete_module_rows(hash);
+                // The previous leader wrote only some of its chunks, or it was deleted ahead of an image that uses it.
+                None => {
+                    if use_count == 0 {
+                        self.delete_module_rows(hash);
+                    }
                     self.outputs.push(Some(Output::FetchModule(hash)));
                 }
                 wasm => self.receive_module(hash, wasm),
             },
         }
         self.load_module(hash, waiter)
+    }
+
+    /// For a component that is to move here. `None` if this shard needs the bytes of `hash`.
+    pub(crate) fn load_present_module(
+        &mut self,
+        hash: ModuleHash,
+    ) -> Option<Poll<Result<(), ServiceError>>> {
+        if self.store.get(ModuleUseKey(hash)).is_none()
+            && !self.lifecycle.modules.is_known(hash, MOVE_WAITER)
+        {
+            return None;
+        }
+        let result =
+            self.load_module(hash, MOVE_WAITER).map_ok(|_| self.retain_unused_module(hash));
+        (!self.lifecycle.modules.is_fetching(hash)).then_some(result)
+    }
+
+    /// Keeps `hash` for a component that is about to move here.
+    fn retain_unused_module(&mut self, hash: ModuleHash) {
+        if self.store.get(ModuleUseKey(hash)) == Some(&0) {
+            self.lifecycle.modules.retain_module(hash);
+        }
+    }
+
+    /// Compiles and stores `wasm`, which another shard has sent.
+    pub(crate) fn supply_module(&mut self, hash: ModuleHash, wasm: Bytes) {
+        self.lifecycle.modules.request_module(hash, MOVE_WAITER);
+        self.receive_module(hash, Some(wasm));
+    }
+
+    /// A component that runs `hash`, or can roll back to it, has arrived.
+    pub(crate) fn add_moved_module_use(&mut self, hash: ModuleHash) {
+        // So many modules have been retained since the offer that this one was deleted.
+        if self.store.get(ModuleUseKey(hash)).is_none() {
+            _ = self.load_module(hash, MOVE_WAITER);
+        }
+        self.adjust_module_use(hash, 1);
+    }
+
+    /// `component`, which ran `module`, has terminated or has left.
+    pub(crate) fn release_modules(
+        &mut self,
+        component: HolderId,
+        module: ModuleHash,
+        previous_module: Option<ModuleHash>,
+    ) {
+        self.lifecycle.modules.retain_module(module);
+        for module in previous_module.into_iter().chain([module]) {
+            self.adjust_module_use(module, -1);
+        }
+        self.prune_modules(component);
     }
 
     pub(crate) fn receive_module(&mut self, hash: ModuleHash, wasm: Option<Bytes>) {
@@ -104,7 +159,7 @@ impl Kernel {
     }
 
     fn store_module(&mut self, hash: ModuleHash, wasm: Bytes, module: Rc<dyn GuestModule>) {
-        if self.store.get(ModuleUseKey(hash)).is_some() {
+        if self.store.get(ModuleUseKey(hash)).is_some() && self.read_module(hash).is_some() {
             self.finish_module(hash, module);
         } else if self.lifecycle.modules.is_awaited(hash) {
             self.adjust_module_use(hash, 0);
@@ -146,6 +201,10 @@ impl Kernel {
 
     fn finish_module(&mut self, hash: ModuleHash, module: Rc<dyn GuestModule>) {
         self.lifecycle.modules.set_stage(hash, Stage::Ready(module));
+        // A move that is aborted never asks again.
+        if self.lifecycle.modules.withdraw_request(hash, MOVE_WAITER) {
+            self.retain_unused_module(hash);
+        }
         self.lifecycle
             .modules
             .iter_waiters(hash)

@@ -1,7 +1,7 @@
 //! Runs a component's restore hook once in each new generation, before any of its events.
 //!
 //! A component whose module declares [`RESTORE_HANDLER`] has a row with the last generation that it
-//! knows of. The hook is due while that differs from the shard's, and its commit updates the row.
+//! knows of. The hook is due while that differs from its own, and its commit updates the row.
 //! A delivery checks the row first, and a paced scan wakes the components that have no events.
 
 use std::{rc::Rc, time::Duration};
@@ -58,7 +58,9 @@ impl Kernel {
     pub(super) fn update_restore_hook(&mut self, component: HolderId, manifest: &Manifest) {
         let key = RestoreHookKey(component);
         match (self.store.get(key.clone()), find_hook_version(manifest)) {
-            (None, Some(_)) => self.store.insert(key, self.names.get_generation()),
+            (None, Some(_)) => {
+                self.store.insert(key, self.names.get_component_generation(component))
+            }
             (Some(_), None) => self.store.delete(key),
             _ => {}
         }
@@ -69,7 +71,7 @@ impl Kernel {
     }
 
     pub(crate) fn is_restore_hook_due(&mut self, component: HolderId) -> bool {
-        let generation = self.names.get_generation();
+        let generation = self.names.get_component_generation(component);
         generation != 0
             && self.store.get(RestoreHookKey(component)).is_some_and(|known| *known != generation)
     }
@@ -100,7 +102,8 @@ impl Kernel {
     ) {
         match result {
             Ok(transaction) => {
-                *self.store.get_slot(RestoreHookKey(component)) = Some(self.names.get_generation());
+                *self.store.get_slot(RestoreHookKey(component)) =
+                    Some(self.names.get_component_generation(component));
                 self.commit_transaction(transaction);
             }
             Err(Rejection { reason, .. }) => {
@@ -131,16 +134,24 @@ impl Kernel {
         }
         scan.next_page_time = now + SCAN_INTERVAL;
         let page = self.store.scan_bounded_page(&mut scan.remaining, SCAN_PAGE_ROW_COUNT);
-        for (RestoreHookKey(component), generation) in page {
-            // Any event runs the hook first, but an admin request does not.
-            if generation != self.names.get_generation()
-                && self.scheduler.iter_lanes(component).all(|lane| lane == Lane::Admin)
-            {
-                // The root's name has no watcher, so this is dropped after the hook has run.
-                let event =
-                    Event::Notification { watcher: get_root_name(component), proofs: Vec::new() };
-                self.push_event(component, Lane::Rejections, event);
+        for (RestoreHookKey(component), _) in page {
+            // The end of an import wakes the hook.
+            if !self.is_exporting(component) && !self.is_importing(component) {
+                self.wake_restore_hook(component);
             }
+        }
+    }
+
+    /// Does nothing unless the hook of `component` is due.
+    pub(crate) fn wake_restore_hook(&mut self, component: HolderId) {
+        // Any event runs the hook first, but an admin request does not.
+        if self.is_restore_hook_due(component)
+            && self.scheduler.iter_lanes(component).all(|lane| lane == Lane::Admin)
+        {
+            // The root's name has no watcher, so this is dropped after the hook has run.
+            let event =
+                Event::Notification { watcher: get_root_name(component), proofs: Vec::new() };
+            self.push_event(component, Lane::Rejections, event);
         }
     }
 }

@@ -158,7 +158,10 @@ impl Kernel {
         check_request_key(Some(&key))?;
         Ok(match self.cancel_spawn_key(key) {
             None => SpawnStatus::Cancelled,
-            Some(component) if self.store.find_component(component).is_none() => {
+            Some(component)
+                if let Some(Component { status: Status::Spawning, .. }) =
+                    self.store.get(ComponentKey(component)) =>
+            {
                 SpawnStatus::Pending
             }
             Some(component) => SpawnStatus::Committed(self.get_component_id(component).to_string()),

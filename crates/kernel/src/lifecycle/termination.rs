@@ -30,18 +30,15 @@ impl Kernel {
         self.record_final_traps(component, incarnation);
         let row = self.store.get_component_mut(component);
         let (module, previous_module) = (row.module, row.previous_module.take());
-        self.lifecycle.modules.retain_module(module);
         self.report_early_exit(component, module);
-        for module in previous_module.into_iter().chain([module]) {
-            self.adjust_module_use(module, -1);
-        }
+        self.release_modules(component, module, previous_module);
+        self.remove_name_origin(component);
         self.store.delete(StampsKey(component));
         self.store.remove(FreedRootKindKey(component));
-        self.prune_modules(component);
         self.remove_restore_hook(component);
         self.store.delete(LiveComponentKey(component));
         self.store_rollout_exit(component, self.activity.has_incarnation_delivery(component));
-        self.lifecycle.failed_migrations.remove(&component);
+        self.lifecycle.remove_component(component);
         self.mark_trapped_watcher(component);
         self.sweep_holder(component);
         self.end_ordering(component, false);

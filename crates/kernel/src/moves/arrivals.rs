@@ -62,7 +62,7 @@ impl Kernel {
     }
 
     fn answer_offer(&mut self, component: ComponentId, pending: PendingOffer) {
-        let answer = match self.accept_image_offer(pending.source, component, &pending.offer) {
+        let answer = match self.accept_image_offer(component, &pending.offer) {
             Poll::Ready(answer) => answer,
             Poll::Pending if pending.deadline <= self.now.monotonic => {
                 Err("it has not loaded the component's modules in time".to_owned())

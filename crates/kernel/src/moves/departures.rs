@@ -77,10 +77,6 @@ impl Departure {
         }
     }
 
-    fn get_request(&self) -> &ImageRequest {
-        self.request.as_ref().expect("the destination has accepted the offer")
-    }
-
     fn is_stopped(&self) -> bool {
         matches!(self.phase, Phase::Stop | Phase::Hold)
     }
@@ -314,7 +310,7 @@ impl Kernel {
             self.has_held_messages(self.get_sender(component)),
             "the move of a component that it has sent to",
         )?;
-        if let Some(subject) = self.find_export_obstacle(component, departure.get_request()) {
+        if let Some(subject) = self.find_export_obstacle(component) {
             return wait_for(true, subject);
         }
         let mut peers = self.list_unacknowledging_peers(component, departure)?;
@@ -325,7 +321,7 @@ impl Kernel {
         {
             return Err(Obstacle::Failure(format!("shard={peer} does not respond")));
         }
-        match self.create_image_offer(component).estimate_pause() > departure.max_pause {
+        match self.measure_image(component).estimate_pause() > departure.max_pause {
             true => Err(Obstacle::Failure("the component has grown beyond max_pause_ms".into())),
             false => Ok(()),
         }
@@ -360,8 +356,7 @@ impl Kernel {
         let has_settlements = self.settlements.has_groups(component)
             || self.forwarding.get_first_promise(sender).is_some();
         wait_for(has_settlements, "the waiters of the component's results")?;
-        self.find_export_obstacle(component, departure.get_request())
-            .map_or(Ok(()), |subject| wait_for(true, subject))
+        self.find_export_obstacle(component).map_or(Ok(()), |subject| wait_for(true, subject))
     }
 
     fn export_component(&mut self, component: HolderId, departure: Departure) {
@@ -384,7 +379,7 @@ impl Kernel {
         self.export_image(
             component,
             destination,
-            request.expect("the destination has accepted the offer"),
+            &request.expect("the destination has accepted the offer"),
         );
     }
 

@@ -14,11 +14,7 @@ use crate::{
     Kernel,
     identity::{HolderId, Identity, Message, PromiseId},
     keys::{ALARM_HOLDER, KeyClaim},
-    storage::{
-        KeyRange,
-        rows::Alarm,
-        schema::{DependencyKey, UsedKeyKey},
-    },
+    storage::{KeyRange, rows::Alarm, schema::DependencyKey},
 };
 
 /// How often an exit record that only keys or waiting messages need is examined again.
@@ -48,9 +44,9 @@ impl Kernel {
         if id.shard == self.shard {
             return false;
         }
-        let mut keys = KeyRange::from_prefix::<UsedKeyKey>(self.get_key_scope(id));
+        let scope = self.get_key_scope(id);
         let mut dependencies = KeyRange::from_prefix::<DependencyKey>(component);
-        let is_needed = !self.store.scan_page::<UsedKeyKey>(&mut keys, 1).is_empty()
+        let is_needed = self.has_scope_keys(scope)
             || !self.store.scan_page::<DependencyKey>(&mut dependencies, 1).is_empty();
         if is_needed {
             self.schedule_alarm(

@@ -104,6 +104,7 @@ pub struct Moves {
     interrupted: Vec<ComponentId>,
     pending_offers: BTreeMap<ComponentId, PendingOffer>,
     held_queues: HeldQueues,
+    images: image::Images,
     /// The components that begin no delivery.
     stopped: FxHashSet<HolderId>,
 }
@@ -117,6 +118,7 @@ impl Moves {
 impl Kernel {
     pub(crate) fn load_moves(&mut self) {
         self.load_held_messages();
+        self.load_images();
         for (component, route) in self.store.routes.iter() {
             if matches!(route.state, RouteState::Stopped | RouteState::InTransfer)
                 || (route.host == self.shard && self.moves.held_queues.has_queue(component))

@@ -61,7 +61,6 @@ impl Kernel {
 
     /// Forgets the volatile state of the flushes and timers of `component`, whose rows are about to be exported.
     pub(crate) fn unload_ordering(&mut self, component: HolderId) {
-        self.fix_proof_kind(component);
         self.unload_timers(component);
         self.end_timer_flushes(component);
         self.discard_flushes(component);

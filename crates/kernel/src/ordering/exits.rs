@@ -29,8 +29,8 @@ pub enum Dependent {
 /// One past the indexes of a component's last message and last follower in a promise's queues. 0 if it has none.
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DependentEnds {
-    message_end: u64,
-    follower_end: u64,
+    pub message_end: u64,
+    pub follower_end: u64,
 }
 
 impl DependentEnds {
@@ -98,7 +98,7 @@ impl Kernel {
     }
 
     /// Stores what only this shard can derive from the epoch of `component`.
-    pub(super) fn fix_proof_kind(&mut self, component: HolderId) {
+    pub(crate) fn fix_proof_kind(&mut self, component: HolderId) {
         if self.predates_ordering(component.epoch) {
             *self.store.get_slot(DeciderKey(component)) = Some(());
         }

@@ -149,7 +149,7 @@ impl Kernel {
     }
 
     /// Forwards the first message of the settled `promise`, or else one that has to precede it.
-    pub(super) fn forward_next_message(&mut self, mut promise: PromiseId) {
+    pub(crate) fn forward_next_message(&mut self, mut promise: PromiseId) {
         loop {
             let index = self.store.get_promise(promise).messages.start;
             let sender = self.get_queued_sender(promise, index);
@@ -161,12 +161,38 @@ impl Kernel {
         }
         let index = self.store.get_promise(promise).messages.start;
         let message = self.pop_queued_message(promise);
+        let Some(message) = self.divert_message(message) else { return };
         let sender = message.sender;
         match message.target == Identity::Promise(promise) {
             true => self.forward_message(promise, message),
             false => self.route_message(message),
         }
         self.remove_dependent(sender, promise, Dependent::Message(index));
+    }
+
+    /// Removes the first message of the unsettled `promise` if it is from `sender`. Otherwise removes all messages of
+    /// `sender`, and also returns true. The queue is dense, so the other messages then get new indexes.
+    pub(crate) fn take_pipelined_messages(
+        &mut self,
+        promise: PromiseId,
+        sender: Sender,
+    ) -> (Vec<Message>, bool) {
+        let indexes = self.store.get_promise(promise).messages.clone();
+        if self.get_queued_sender(promise, indexes.start) == sender {
+            return (vec![*self.pop_queued_message(promise)], false);
+        }
+        let mut messages = Vec::new();
+        for index in indexes {
+            let message = self.pop_queued_message(promise);
+            let other_sender = message.sender;
+            if other_sender == sender {
+                messages.push(*message);
+            } else {
+                self.append_message(promise, message);
+                self.remove_dependent(other_sender, promise, Dependent::Message(index));
+            }
+        }
+        (messages, true)
     }
 
     fn pop_queued_message(&mut self, promise: PromiseId) -> Box<Message> {

@@ -248,6 +248,9 @@ impl Kernel {
             Subscriber::Watcher(component, name) => self.notify_watcher(component, name),
             Subscriber::Command(session, command) => self.settle_command(session, command, promise),
             Subscriber::Follower(resolver) => self.notify_follower(promise, resolver, None),
+            Subscriber::ComponentFollower(resolver, component) if self.is_exporting(component) => {
+                self.divert_follower(component, promise, resolver)
+            }
             Subscriber::ComponentFollower(resolver, component) => {
                 self.notify_follower(promise, resolver, Some(component))
             }

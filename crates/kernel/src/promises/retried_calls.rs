@@ -3,9 +3,11 @@
 //! The guest's [`RETRY_HANDLER`] would do that only when its notification is delivered, behind the proofs and
 //! timers that have arrived meanwhile. So it is notified only of an upgrade's rejection.
 
+use std::rc::Rc;
+
 use serde::{Deserialize, de::IgnoredAny};
 use vatwork_abi::{
-    Incarnation, LocalName, NameKind, RETRY_HANDLER, Reason,
+    Incarnation, LocalName, NameKind, RETRY_HANDLER, Reason, SchemaOwner,
     codec::{Slot, decode_value},
     truncate_causes,
 };
@@ -24,10 +26,10 @@ use crate::{
 };
 
 pub struct Attempt {
-    result: PromiseId,
+    pub result: PromiseId,
     /// The resolver of the promise that the author holds, and its name.
     resolver: Resolver,
-    resolver_name: LocalName,
+    pub resolver_name: LocalName,
 }
 
 /// The part of the context of [`RETRY_HANDLER`] that lists the interrupted attempts.
@@ -92,13 +94,25 @@ impl Kernel {
         }
     }
 
+    /// `None` also while `component` is being exported.
     fn find_attempt(&mut self, component: HolderId, name: LocalName) -> Option<Attempt> {
+        self.find_schema_attempt(component, name, |kernel| {
+            Some(kernel.store.find_component(component)?.schemas.clone())
+        })
+    }
+
+    pub(crate) fn find_schema_attempt(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        get_schemas: impl FnOnce(&mut Self) -> Option<Rc<[SchemaOwner]>>,
+    ) -> Option<Attempt> {
         let watcher = self.store.get(WatcherKey(component, name))?;
         let [subscription] = watcher.subscriptions[..] else { return None };
         let (handler, result) = (watcher.handler, subscription.promise);
         let mut slots = watcher.context.value.slots.iter();
         let resolver_name = *slots.rfind(|slot| slot.kind == NameKind::Resolver)?;
-        if get_schema_name(&self.store.get_component(component).schemas, handler) != RETRY_HANDLER {
+        if get_schema_name(&get_schemas(self)?, handler) != RETRY_HANDLER {
             return None;
         }
         let entry = self.store.get(EntryKey(component, resolver_name))?;

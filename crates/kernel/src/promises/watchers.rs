@@ -123,6 +123,10 @@ impl Kernel {
 
     /// One of the watcher's promises has settled.
     pub(crate) fn notify_watcher(&mut self, component: HolderId, name: LocalName) {
+        // The destination subscribes it again.
+        if self.is_exporting(component) {
+            return;
+        }
         let watcher = self.get_watcher_mut(component, name);
         watcher.unsettled_count -= 1;
         if watcher.unsettled_count > 0 {
@@ -138,8 +142,7 @@ impl Kernel {
         match chain.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry)) {
             Some(delay) => {
                 if !summary.origins.is_empty() {
-                    self.index_delayed_result(component, name, summary.has_result);
-                    self.store.insert(DelayedResultKey(component, name), summary.has_result);
+                    self.store_delayed_result(component, name, summary.has_result);
                 }
                 self.delay_notification(component, name, delay);
             }
@@ -155,6 +158,16 @@ impl Kernel {
             let has_result = *self.store.get(key).expect("row was just loaded");
             self.index_delayed_result(component, name, has_result);
         }
+    }
+
+    pub(crate) fn store_delayed_result(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        has_result: bool,
+    ) {
+        self.index_delayed_result(component, name, has_result);
+        self.store.insert(DelayedResultKey(component, name), has_result);
     }
 
     fn index_delayed_result(&mut self, component: HolderId, name: LocalName, has_result: bool) {
@@ -176,10 +189,15 @@ impl Kernel {
         self.backoff.delayed_results.insert_watcher(component, name, classes);
     }
 
-    fn remove_delayed_result(&mut self, component: HolderId, name: LocalName) {
-        if self.store.remove(DelayedResultKey(component, name)).is_some() {
-            self.backoff.delayed_results.remove_watcher(component, name);
-        }
+    /// Returns the watcher's row in `delayed_results`, if it had one.
+    pub(crate) fn remove_delayed_result(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+    ) -> Option<bool> {
+        let has_result = self.store.remove(DelayedResultKey(component, name))?;
+        self.backoff.delayed_results.remove_watcher(component, name);
+        Some(has_result)
     }
 
     /// Ends the back-off of the component's watchers that `successor` has to follow.

@@ -7,6 +7,7 @@
 
 pub mod bodies;
 mod garbage;
+pub mod residence;
 pub mod table;
 
 use vatwork_abi::Outcome;
@@ -71,7 +72,7 @@ impl Kernel {
     fn adjust_identity(&mut self, identity: &Identity, delta: i64) {
         match *identity {
             Identity::Object(object) if is_root(object.name) => {}
-            Identity::Object(object) if let Some(owner) = self.find_local_holder(object.owner) => {
+            Identity::Object(object) if let Some(owner) = self.find_object_holder(object) => {
                 self.adjust_name(owner, object.name, delta);
             }
             Identity::Object(object) => self.adjust_remote_object(object, delta),
@@ -94,10 +95,10 @@ impl Kernel {
     /// incarnation do not.
     fn has_counted_row(&mut self, identity: &Identity) -> bool {
         match *identity {
-            Identity::Object(ObjectId { owner, name })
-                if let Some(owner) = self.find_local_holder(owner) =>
+            Identity::Object(object @ ObjectId { name, .. })
+                if let Some(owner) = self.find_object_holder(object) =>
             {
-                let incarnation = self.store.get_live_incarnation(owner);
+                let incarnation = self.store.get_counting_incarnation(owner);
                 incarnation.is_some_and(|incarnation| is_name_counted(name, incarnation))
             }
             _ => is_counted(identity),
@@ -106,8 +107,8 @@ impl Kernel {
 
     fn find_exported_count(&mut self, identity: &Identity) -> Option<&mut u64> {
         Some(match *identity {
-            Identity::Object(ObjectId { owner, name })
-                if let Some(owner) = self.find_local_holder(owner) =>
+            Identity::Object(object @ ObjectId { name, .. })
+                if let Some(owner) = self.find_object_holder(object) =>
             {
                 &mut self.store.get_mut(EntryKey(owner, name))?.exported_count
             }
@@ -154,7 +155,7 @@ impl Kernel {
         }
         match *identity {
             Identity::Object(object)
-                if self.find_local_holder(object.owner).is_none()
+                if self.find_object_holder(object).is_none()
                     && self.store.get(RemoteObjectKey(object)).is_none() =>
             {
                 let row = RemoteObject { reference_count: 1, exported_count: 0, parent: source };

@@ -28,7 +28,7 @@ impl Kernel {
     /// An entry whose count reaches 0 is only queued as garbage, so the order of increments and
     /// decrements within one step does not matter.
     pub(crate) fn adjust_name(&mut self, holder: HolderId, name: LocalName, delta: i64) {
-        let incarnation = self.store.get_live_incarnation(holder);
+        let incarnation = self.store.get_counting_incarnation(holder);
         let Some(incarnation) = incarnation.filter(|current| is_name_counted(name, *current))
         else {
             return;

@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 
+use rustc_hash::FxHashMap;
+
 use super::{Task, TaskKind, TaskState, WorkClass};
 use crate::{
     Kernel,
@@ -26,15 +28,42 @@ pub struct GarbageQueue {
     stored_count: u64,
     /// The stored items after this many were postponed, for deliveries that have not ended yet.
     unexamined_count: u64,
+    /// The first this many stored items are from an earlier leader.
+    inherited_count: u64,
+    /// By holder, the other stored items that free elements. No count is 0.
+    element_item_counts: FxHashMap<HolderId, u64>,
 }
 
 impl GarbageQueue {
     pub fn new(stored_count: u64) -> Self {
-        Self { new_items: VecDeque::new(), stored_count, unexamined_count: stored_count }
+        let (new_items, element_item_counts) = Default::default();
+        let (unexamined_count, inherited_count) = (stored_count, stored_count);
+        Self { new_items, stored_count, unexamined_count, inherited_count, element_item_counts }
     }
 
     pub fn len(&self) -> u64 {
         self.stored_count + self.new_items.len() as u64
+    }
+
+    /// Whether `holder` may have elements of a freed collection, which only an item of this queue describes.
+    pub fn may_have_elements(&self, holder: HolderId) -> bool {
+        self.inherited_count > 0
+            || self.element_item_counts.contains_key(&holder)
+            || (self.new_items.iter())
+                .any(|item| matches!(item, Garbage::Elements(owner, ..) if *owner == holder))
+    }
+
+    /// `garbage` was the first stored item.
+    fn remove_stored_item(&mut self, garbage: &Garbage) {
+        self.stored_count -= 1;
+        if self.inherited_count > 0 {
+            self.inherited_count -= 1;
+        } else if let Garbage::Elements(holder, ..) = garbage {
+            match self.element_item_counts.get_mut(holder).expect("stored item is counted") {
+                1 => _ = self.element_item_counts.remove(holder),
+                count => *count -= 1,
+            }
+        }
     }
 
     pub fn has_new_items(&self) -> bool {
@@ -86,7 +115,7 @@ impl Kernel {
             let index = pop_reusable_index(&mut self.store.get_header_mut().garbage);
             let garbage = index.and_then(|index| self.store.remove(GarbageKey(index)));
             let garbage = garbage.expect("garbage queue is dense");
-            self.garbage.stored_count -= 1;
+            self.garbage.remove_stored_item(&garbage);
             if self.is_garbage_postponed(&garbage) {
                 self.store.add_cost(POSTPONEMENT_COST_NS);
                 self.store_garbage(garbage);
@@ -116,13 +145,17 @@ impl Kernel {
         self.wake_garbage_task();
     }
 
-    /// A transaction in progress may have validated the name of an entry.
-    fn is_garbage_postponed(&self, garbage: &Garbage) -> bool {
+    /// A transaction in progress may have validated the name of an entry, or the entries that it names may be in transit.
+    fn is_garbage_postponed(&mut self, garbage: &Garbage) -> bool {
         let Garbage::Entry(holder, name) = garbage else { return false };
         self.executions.yielded.get(holder).is_some_and(|delivery| delivery.may_use_name(*name))
+            || self.is_importing(*holder)
     }
 
     fn store_garbage(&mut self, garbage: Garbage) {
+        if let Garbage::Elements(holder, ..) = garbage {
+            *self.garbage.element_item_counts.entry(holder).or_default() += 1;
+        }
         let index = push_index(&mut self.store.get_header_mut().garbage);
         self.store.insert(GarbageKey(index), garbage);
         self.garbage.stored_count += 1;

@@ -40,6 +40,8 @@ pub enum TaskKind {
     Garbage,
     /// Due timers that may have to follow a settlement or a deferred segment.
     HeldTimers,
+    /// Sends the rows of the owner to the shard that it moves to.
+    ImageExport,
     Modules,
     /// Advances the moves from this shard and into it, and sends released messages.
     Moves,

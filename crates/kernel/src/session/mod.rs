@@ -131,9 +131,9 @@ impl Kernel {
             ShardRequest::InheritKeys(inheritance) => require_operator(principal, "copying keys")
                 .and_then(|()| self.inherit_keys(*inheritance))
                 .map(|()| Some(Response::Done)),
-            ShardRequest::GetGeneration(_) => {
-                let (generation, host) = (self.names.get_generation(), Some(self.shard));
-                Ok(Some(Response::Generation { generation, host }))
+            ShardRequest::GetGeneration(component) => {
+                let generation = self.names.get_component_generation(self.get_holder_id(component));
+                Ok(Some(Response::Generation { generation, host: Some(self.shard) }))
             }
             ShardRequest::Inspect(query) => check_query_permission(principal, &query)
                 .and_then(|()| self.answer_query(principal, query))

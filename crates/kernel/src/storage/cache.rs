@@ -296,6 +296,17 @@ impl<K: Key> TableCache<K> {
         backend.overlay.insert_new(&backend.key_buffer, &backend.value_buffer);
     }
 
+    /// Like `insert_uncached`, for a row that is encoded and has no counted reference.
+    pub fn put_encoded(&mut self, backend: &mut Backend, encoded_key: &[u8], value: &[u8]) {
+        let key = K::from_bytes(encoded_key);
+        if K::IS_RESIDENT || self.find_index(&key).is_ok() {
+            *self.access_row(backend, key, Access::Write) = Some(decode(value));
+        } else {
+            backend.cost_ns += WRITE_COST_NS;
+            backend.overlay.put(encoded_key, value);
+        }
+    }
+
     /// Saves the read of a row that the overlay is known to lack.
     pub fn mark_absent(&mut self, key: K) {
         if let Err(hash) = self.find_index(&key) {

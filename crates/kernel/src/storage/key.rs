@@ -241,7 +241,17 @@ pub struct KeyRange {
 impl KeyRange {
     /// The keys of table `K` whose leading fields are `prefix`.
     pub fn from_prefix<K: Key>(prefix: impl KeyPart) -> Self {
-        let start = encode_prefix::<K>(&prefix);
+        Self::from_encoded_prefix(encode_prefix::<K>(&prefix))
+    }
+
+    /// The keys of `holder` in the table with `tag`, whose first field is a [`HolderId`].
+    pub fn from_holder(tag: u8, holder: HolderId) -> Self {
+        let mut start = vec![tag];
+        holder.write_to(&mut start);
+        Self::from_encoded_prefix(start)
+    }
+
+    fn from_encoded_prefix(start: Vec<u8>) -> Self {
         let last_index = start.iter().rposition(|byte| *byte != u8::MAX).expect("tags are small");
         let mut end = start[..=last_index].to_vec();
         end[last_index] += 1;

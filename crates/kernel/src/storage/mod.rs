@@ -17,6 +17,7 @@ pub mod reference_counts;
 pub mod routes;
 pub mod rows;
 pub mod schema;
+pub mod verbatim;
 
 use std::{collections::VecDeque, fmt::Debug, hash::Hash, ops::ControlFlow};
 
@@ -49,7 +50,6 @@ pub trait Key: KeyPart + Clone + Debug + Eq + Hash + 'static {
     const TAG: u8;
     const IS_RESIDENT: bool;
     const IS_BULK: bool;
-    #[expect(dead_code, reason = "nothing exports a component yet")]
     const MOVE_CLASS: schema::MoveClass;
     type Row: Serialize + DeserializeOwned + 'static;
 
@@ -82,6 +82,13 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
     })
 }
 
+/// Converts an encoded key and value.
+type RowReader<T> = fn(&[u8], &[u8]) -> T;
+
+fn decode_row<K: Key>(key: &[u8], value: &[u8]) -> (K, K::Row) {
+    (K::from_bytes(key), decode(value))
+}
+
 /// A shard's state as its leader sees it.
 pub struct Store {
     caches: Caches,
@@ -91,6 +98,8 @@ pub struct Store {
     pub inbox_bypass: InboxBypass,
     pub key_filters: KeyFilters,
     pub routes: routes::Routes,
+    /// False only if `residences` is empty.
+    pub has_residences: bool,
     pub body_sharing: BodySharing,
     /// The total of [`Self::count_copy`], now and when every change was last encoded.
     copied_bytes: u64,
@@ -111,6 +120,7 @@ impl Store {
             collected_component: Component::from_exit_reason("its exit record has been collected"),
             key_filters: KeyFilters::default(),
             routes: Default::default(),
+            has_residences: false,
             body_sharing: BodySharing::default(),
             copied_bytes: 0,
             encoded_copied_bytes: 0,
@@ -224,7 +234,18 @@ impl Store {
     /// Returns up to `limit` (at least 1) of the first rows of `range`, and removes their keys from
     /// it. The rows bypass the cache, so a long scan evicts nothing.
     pub fn scan_page<K: Key>(&mut self, range: &mut KeyRange, limit: usize) -> Vec<(K, K::Row)> {
-        let rows = self.collect_page(range, limit, |overlay, (start, end), _, visit| {
+        self.flush_table::<K>();
+        self.scan_rows(range, limit, decode_row)
+    }
+
+    /// Like [`Self::scan_page`], for a table that is flushed.
+    fn scan_rows<T>(
+        &mut self,
+        range: &mut KeyRange,
+        limit: usize,
+        read_row: RowReader<T>,
+    ) -> Vec<T> {
+        let rows = self.collect_page(range, limit, read_row, |overlay, (start, end), _, visit| {
             overlay.scan(start, end, visit);
             true
         });
@@ -241,16 +262,16 @@ impl Store {
     }
 
     /// Returns `None` and leaves `range` unchanged if `scan` returns false.
-    fn collect_page<K: Key>(
+    fn collect_page<T>(
         &mut self,
         range: &mut KeyRange,
         limit: usize,
+        read_row: RowReader<T>,
         scan: impl FnOnce(&Overlay, (&[u8], &[u8]), usize, &mut RowVisitor<'_>) -> bool,
-    ) -> Option<Vec<(K, K::Row)>> {
-        self.flush_table::<K>();
+    ) -> Option<Vec<T>> {
         let (mut rows, mut page_bytes, mut last_key) = (Vec::new(), 0, None);
         let mut add_row = |key: &[u8], value: &[u8]| {
-            rows.push((K::from_bytes(key), decode(value)));
+            rows.push(read_row(key, value));
             page_bytes += key.len() + value.len();
             if rows.len() < limit && page_bytes < MAX_PAGE_BYTES {
                 return ControlFlow::Continue(());
@@ -276,15 +297,26 @@ impl Store {
         range: &mut KeyRange,
         limit: usize,
     ) -> Vec<(K, K::Row)> {
-        if let Some(rows) = self.collect_page(range, limit, Overlay::try_scan) {
+        self.flush_table::<K>();
+        self.scan_bounded_rows(range, limit, decode_row)
+    }
+
+    /// Like [`Self::scan_bounded_page`], for a table that is flushed.
+    fn scan_bounded_rows<T>(
+        &mut self,
+        range: &mut KeyRange,
+        limit: usize,
+        read_row: RowReader<T>,
+    ) -> Vec<T> {
+        if let Some(rows) = self.collect_page(range, limit, read_row, Overlay::try_scan) {
             return rows;
         }
         let Some(page_end) = self.backend.overlay.find_scan_end(&range.start, &range.end, limit)
         else {
-            return self.scan_page(range, limit);
+            return self.scan_rows(range, limit, read_row);
         };
         let end = std::mem::replace(&mut range.end, page_end);
-        let rows = self.scan_page(range, limit);
+        let rows = self.scan_rows(range, limit, read_row);
         range.end = end;
         rows
     }

@@ -27,6 +27,7 @@ use super::{
     cache::{Backend, TableCache},
     key::KeyPart,
     rows::*,
+    verbatim::Table,
 };
 use crate::{
     channels::{flows::Destination, frame::Item},
@@ -53,7 +54,7 @@ pub enum MoveClass {
     Translated,
     /// The rows belong to the shard, and both shards update them.
     Adjusted,
-    /// The destination gets a copy while the component still runs.
+    /// The destination gets a copy, if possible while the component still runs.
     Copied,
     /// The move waits until the component has none.
     Drained,
@@ -95,6 +96,8 @@ macro_rules! define_tables {
                 }
             }
         )+
+
+        pub const TABLES: &[Table] = &[$(Table::new::<$key>(stringify!($($part_type),+))),+];
 
         /// The name of the table whose keys start with `tag`.
         pub fn get_table_name(tag: u8) -> &'static str {
@@ -175,7 +178,7 @@ define_tables! {
     /// The component of each spawn with a key, or `None` if the spawn was cancelled.
     130 Lazy Stays keyed_spawns: KeyedSpawnKey(key: String) => Option<HolderId>;
     /// The reverse of `keyed_spawns`, until the component's exit record is collected.
-    212 Lazy Translated spawn_keys: SpawnKeyKey(component: HolderId) => String;
+    212 Lazy Copied spawn_keys: SpawnKeyKey(component: HolderId) => String;
     /// The most recent log records.
     7 Lazy Verbatim logs: LogKey(component: HolderId, sequence: u64) => LogRecord;
     8 Lazy Translated dead_letters: DeadLetterKey(component: HolderId, sequence: u64) => StoredDeadLetter;
@@ -368,6 +371,16 @@ define_tables! {
     71 Lazy Stays held_messages: HeldMessageKey(component: ComponentId, index: u64) => Box<Message>;
     /// The components whose images have begun to arrive.
     72 Lazy Stays arrivals: ArrivalKey(component: ComponentId) => crate::moves::Arrival;
+    /// The components whose rows are leaving this shard, and those that have left it with their keys still to be deleted.
+    80 Resident Stays image_exports: ImageExportKey(component: HolderId) => crate::moves::image::Export;
+    /// The names of objects in the records of a component, until its entries have left.
+    81 Lazy Drained own_occurrences: OwnOccurrenceKey(component: HolderId, index: u64) => Vec<LocalName>;
+    /// The components that have only some of their rows here, because the others are still to arrive.
+    82 Resident Stays image_imports: ImageImportKey(component: HolderId) => crate::moves::image::Import;
+    /// Which objects of a component that has moved are counted in `remote_objects`.
+    83 Lazy Adjusted residences: ResidenceKey(component: HolderId) => crate::references::residence::Residence;
+    /// The epochs and the generation of each live component that has arrived from another shard. Each leader has a copy.
+    84 Lazy Translated name_origins: NameOriginKey(component: HolderId) => crate::names::NameOrigin;
 
     /// The non-empty flow queues.
     52 Resident Drained flows: FlowKey(sender: HolderId, peer: ShardId, destination: Destination)

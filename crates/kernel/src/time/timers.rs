@@ -106,6 +106,17 @@ impl Kernel {
         alarm: Alarm,
     ) -> u64 {
         let time_us = self.get_service_time_us().saturating_add(delay.as_micros() as u64);
+        self.set_timer_at(component, name, time_us, alarm)
+    }
+
+    /// Returns `time_us`, which can be in the past only while `component` is stopped.
+    pub(crate) fn set_timer_at(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        time_us: u64,
+        alarm: Alarm,
+    ) -> u64 {
         let key = TimerKey(component, time_us, name);
         self.alarms.timers.rewind_cursor(component, time_us, key.to_bytes());
         self.store.insert(key, alarm);

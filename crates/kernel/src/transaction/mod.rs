@@ -378,7 +378,9 @@ impl<'a> Scope<'a> {
             Syscall::CheckOwner { component, object } => {
                 self.check_owner(component, NameKind::Component, object)
             }
-            Syscall::GetGeneration => Ok(SyscallResult::Count(self.names.get_generation().into())),
+            Syscall::GetGeneration => {
+                Ok(SyscallResult::Count(self.names.get_component_generation(self.holder).into()))
+            }
             Syscall::Exit { reason } => {
                 self.transaction.changes.exit_reason.get_or_insert(truncate_text(reason));
                 Ok(SyscallResult::Done)

@@ -77,6 +77,16 @@ impl Modules {
         Some(Poll::Pending)
     }
 
+    /// Whether a request of `waiter` would begin no fetch.
+    pub fn is_known(&self, hash: ModuleHash, waiter: HolderId) -> bool {
+        self.tracked.contains_key(&hash) || self.failures.contains_key(&(waiter, hash))
+    }
+
+    /// Returns whether `waiter` was waiting for the module.
+    pub fn withdraw_request(&mut self, hash: ModuleHash, waiter: HolderId) -> bool {
+        self.tracked.get_mut(&hash).is_some_and(|tracked| tracked.waiters.remove(&waiter))
+    }
+
     pub fn withdraw_requests(&mut self, waiter: HolderId) {
         self.tracked.values_mut().for_each(|tracked| _ = tracked.waiters.remove(&waiter));
     }

@@ -1,75 +1,88 @@
-//! Transfers the rows of a moving component.
+//! Transfers a stopped component's rows, its *image*, in pages. See `journal/design/component-images.md`.
+//!
+//! Invariant: each row is in the source, in a page in the channel, or in the destination. A page is an ordinary item,
+//! whose references the source counts on the destination's behalf. One task of the source fills the pages, and its
+//! cursor commits with them. The destination applies each page as it arrives.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `offer` | What the two shards agree on, and what is copied while the component runs. |
+//! | `page` | The channel item. |
+//! | `export`, `import` | The order of the tables, and the rows that a component has only one of. |
+//! | `entries` | The reference table. Divides each own object's count between the shards. |
+//! | `events` | The inbox and the dead letters. |
+//! | `dependents` | Followers, and messages that wait for promises. |
+//! | `watchers` | Watchers and timers. They come last, because the destination serves their promises at once. |
+//!
+//! An account moves from shard 1 to 3. Its root record names a statement, to which a session of shard 1 has a
+//! reference too, so the statement's entry has the count 2.
+//!
+//! 1. The first page has the rows in `components` and `usage`.
+//! 2. Shard 1 finds one occurrence of the statement in the account's records. The other count becomes its row in
+//!    `remote_objects`, and the entry leaves with one count for the record and one for shard 1.
+//! 3. The session releases the statement, so shard 1 sends a decrement. That follows the entry in the channel.
 
-use std::{task::Poll, time::Duration};
+mod dependents;
+mod entries;
+mod events;
+mod export;
+mod import;
+mod offer;
+mod page;
+mod watchers;
 
-use serde::{Deserialize, Serialize};
-use vatwork_types::{ComponentId, ShardId};
+use std::collections::BTreeMap;
 
-use crate::{Kernel, identity::HolderId};
+pub use export::Export;
+pub use import::Import;
+pub use offer::{ImageOffer, ImageRequest};
+pub use page::Page;
+use rustc_hash::FxHashMap;
+use vatwork_abi::ModuleHash;
+use vatwork_types::ComponentId;
 
-/// What the source tells the destination before the move.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ImageOffer {}
+use crate::{
+    Kernel,
+    identity::HolderId,
+    storage::schema::{ImageExportKey, ImageImportKey, NameOriginKey},
+};
 
-/// What the destination needs for the import.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ImageRequest {}
-
-impl ImageOffer {
-    pub fn estimate_pause(&self) -> Duration {
-        Duration::ZERO
-    }
-}
-
-impl ImageRequest {
-    /// Whether the destination lacks nothing.
-    pub fn is_complete(&self) -> bool {
-        true
-    }
+/// All of this is volatile.
+#[derive(Default)]
+pub struct Images {
+    /// Has an element for each row of `image_exports` whose last page is not sent.
+    exports: BTreeMap<HolderId, entries::OwnCounts>,
+    /// By scope.
+    key_copies: FxHashMap<ComponentId, offer::KeyCopy>,
+    partial_modules: FxHashMap<ModuleHash, offer::PartialModule>,
 }
 
 impl Kernel {
-    pub(super) fn create_image_offer(&mut self, _component: HolderId) -> ImageOffer {
-        ImageOffer {}
+    /// Follows the loading of inboxes and of their order.
+    pub(crate) fn load_images(&mut self) {
+        self.store.load_table::<ImageImportKey>();
+        for key @ NameOriginKey(component) in self.store.load_table() {
+            self.names.set_origin(component, *self.store.get(key).expect("row was just loaded"));
+        }
+        for ImageExportKey(component) in self.store.load_table() {
+            self.resume_export(component);
+        }
     }
 
-    pub(super) fn accept_image_offer(
-        &mut self,
-        _source: ShardId,
-        _component: ComponentId,
-        _offer: &ImageOffer,
-    ) -> Poll<Result<ImageRequest, String>> {
-        Poll::Ready(Ok(ImageRequest {}))
+    /// `component` has terminated, or is leaving.
+    pub(crate) fn remove_name_origin(&mut self, component: HolderId) {
+        if self.names.remove_origin(component) {
+            self.store.delete(NameOriginKey(component));
+        }
     }
 
-    pub(super) fn send_image_prerequisites(
-        &mut self,
-        _component: HolderId,
-        _destination: ShardId,
-        _request: &ImageRequest,
-    ) {
+    /// Whether this shard has begun to send the image of `component`, and has yet to send its last page.
+    pub(crate) fn is_exporting(&self, component: HolderId) -> bool {
+        self.moves.images.exports.contains_key(&component)
     }
 
-    pub(super) fn cancel_image_export(&mut self, _component: HolderId) {}
-
-    /// Names what has to end before `component` can be exported.
-    pub(super) fn find_export_obstacle(
-        &mut self,
-        _component: HolderId,
-        _request: &ImageRequest,
-    ) -> Option<&'static str> {
-        Some("a build that can export components")
-    }
-
-    pub(super) fn export_image(
-        &mut self,
-        component: HolderId,
-        destination: ShardId,
-        _request: ImageRequest,
-    ) {
-        let id = self.get_component_id(component);
-        self.unload_ordering(component);
-        self.set_host(id, destination);
-        self.finish_export(id);
+    /// Whether this shard has received some pages of the image of `component`, and lacks the last.
+    pub(crate) fn is_importing(&mut self, component: HolderId) -> bool {
+        self.store.get(ImageImportKey(component)).is_some()
     }
 }

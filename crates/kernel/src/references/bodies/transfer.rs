@@ -79,7 +79,8 @@ impl TransferTimeouts {
 impl Item {
     /// The bodies in its slots.
     pub fn iter_bodies(&self) -> impl Iterator<Item = BodyId> {
-        self.iter_values().filter_map(find_body)
+        let slots = if let Self::Image(page) = self { page.get_slots() } else { &[] };
+        self.iter_values().filter_map(find_body).chain(slots.iter().filter_map(Identity::as_body))
     }
 
     /// The bodies that its segment keeps until the acknowledgement: for a retransmission, or for the
@@ -238,6 +239,8 @@ impl Kernel {
                     && bytes.len() == body.get_chunk_length(index)
             }
             Item::ReleaseBody(body) => self.count_received_chunks(peer, body).is_some(),
+            Item::Image(_) => (item.iter_bodies())
+                .all(|body| self.count_received_chunks(peer, body) == Some(body.get_chunk_count())),
             _ => item.iter_values().all(|value| self.has_valid_body(peer, value)),
         };
         is_valid.then_some(()).ok_or_else(|| format!("no transfer from shard={peer} has the body"))

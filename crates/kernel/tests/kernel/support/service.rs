@@ -7,10 +7,10 @@ use super::*;
 
 /// The record of every object.
 #[derive(Serialize, Deserialize)]
-struct State {
-    total: u64,
+pub struct State {
+    pub total: u64,
     /// The root's durable and transient collection.
-    collections: Option<(Slot, Slot)>,
+    pub collections: Option<(Slot, Slot)>,
 }
 
 /// Calls `method` of `target` `count` times, and answers each rejection with `retry_count` calls.
