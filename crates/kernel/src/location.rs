@@ -16,11 +16,6 @@ pub fn get_location(component: ComponentId) -> ShardId {
     component.shard
 }
 
-/// The key of the rows of a `component` that has never moved, if `shard` is its host.
-pub fn find_holder(shard: ShardId, component: ComponentId) -> Option<HolderId> {
-    (get_location(component) == shard).then(|| HolderId::from_component(shard, component))
-}
-
 impl HolderId {
     /// The key that `component` has in `shard`, whether or not its rows are there.
     pub fn from_component(shard: ShardId, component: ComponentId) -> Self {

@@ -143,6 +143,7 @@ pub fn run_recount(arguments: RecountArguments) -> Result<()> {
         cycles,
         cycle_member_count,
         obsolete_components,
+        unfinished_moves,
         row_count,
         table_row_counts,
     } = match &arguments.file {
@@ -159,6 +160,7 @@ pub fn run_recount(arguments: RecountArguments) -> Result<()> {
         "cycle_member_count": cycle_member_count,
         "cycle_members": cycles,
         "obsolete_components": obsolete_components,
+        "unfinished_moves": unfinished_moves,
     });
     arguments.output.print_report(&report, |text| {
         text.add_row(&[&"Rows", &HumanCount(row_count)]);
@@ -168,6 +170,7 @@ pub fn run_recount(arguments: RecountArguments) -> Result<()> {
             ("MISMATCH", &mismatches),
             ("KEPT ALIVE BY A CYCLE", &cycles),
             ("SUSPENDED UNTIL AN UPGRADE", &obsolete_components),
+            ("MOVING", &unfinished_moves),
         ] {
             if !findings.is_empty() {
                 text.add_header(&[title]);

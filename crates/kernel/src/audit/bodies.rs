@@ -7,9 +7,10 @@ use vatwork_types::{ShardId, state::StateReader};
 use super::{
     Findings,
     recount::{Readers, read_row, visit_rows},
+    visit_items_in_transit,
 };
 use crate::{
-    channels::frame::{Item, decode_items},
+    channels::frame::Item,
     references::bodies::{BodyId, StoredBody, hash_content},
     storage::schema::*,
 };
@@ -69,22 +70,12 @@ fn check_body(reader: &dyn StateReader, body: BodyId, row: &StoredBody) -> Optio
 }
 
 fn apply_items_in_transit(readers: &Readers, received: &mut Transfers) {
-    for (&shard, &reader) in readers {
-        visit_rows(reader, |SegmentKey(peer, sequence), segment| {
-            let channel = readers.get(&peer).and_then(|peer| read_row(*peer, ChannelKey(shard)));
-            if channel.is_some_and(|channel| sequence < channel.next_inbound_sequence) {
-                return;
-            }
-            for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
-                match item {
-                    Item::Chunk(chunk) => {
-                        let count = received.entry((shard, peer, chunk.body)).or_default();
-                        *count += u32::from(chunk.index == *count);
-                    }
-                    Item::ReleaseBody(body) => _ = received.remove(&(shard, peer, body)),
-                    _ => {}
-                }
-            }
-        });
-    }
+    visit_items_in_transit(readers, |shard, peer, item| match item {
+        Item::Chunk(chunk) => {
+            let count = received.entry((shard, peer, chunk.body)).or_default();
+            *count += u32::from(chunk.index == *count);
+        }
+        Item::ReleaseBody(body) => _ = received.remove(&(shard, peer, body)),
+        _ => {}
+    });
 }

@@ -7,9 +7,9 @@ use vatwork_types::{ShardId, state::StateReader};
 use super::{
     read_row,
     recount::{Readers, visit_rows},
+    visit_items_in_transit,
 };
 use crate::{
-    channels::frame::{Item, decode_items},
     identity::Sender,
     quota::*,
     storage::{Key, decode, rows::*, schema::*},
@@ -57,6 +57,7 @@ fn compare_charges(shard: ShardId, reader: &dyn StateReader) -> Differences {
         }
     });
     visit_rows(reader, |_: PipelinedKey, message| subtract_charge(get_message_charge(&message)));
+    visit_rows(reader, |_: HeldMessageKey, message| subtract_charge(get_message_charge(&message)));
     visit_rows(reader, |_: FlowItemKey, item| {
         item.get_message().map(get_message_charge).into_iter().for_each(&mut subtract_charge);
     });
@@ -142,22 +143,11 @@ fn compare_queued_bytes(readers: &Readers) -> Differences {
         visit_rows(reader, |UsageKey(holder), usage| {
             add_bytes(Sender::new(shard, holder), usage.queued_bytes);
         });
-        visit_rows(reader, |SegmentKey(peer, sequence), segment| {
-            let row =
-                readers.get(&peer).and_then(|reader| reader.get(&ChannelKey(shard).to_bytes()));
-            if row.is_some_and(|row| sequence < decode::<Channel>(&row).next_inbound_sequence) {
-                return;
-            }
-            for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
-                match item {
-                    Item::Charge(holder, delta_bytes) => {
-                        add_bytes(Sender::new(peer, holder), delta_bytes)
-                    }
-                    Item::ChargeFence(holder) => add_bytes(Sender::new(shard, holder), -1),
-                    _ => {}
-                }
-            }
-        });
     }
+    visit_items_in_transit(readers, |source, destination, item| {
+        if let Some((sender, bytes)) = item.find_queued_bytes(source, destination) {
+            add_bytes(sender, bytes);
+        }
+    });
     differences
 }

@@ -10,7 +10,7 @@ use super::{
 
 /// Also fills `adjacency`.
 pub fn check_counts(
-    graph: ReferenceGraph,
+    graph: ReferenceGraph<'_>,
     adjacency: &mut AdjacencyTable,
     mismatches: &mut Findings,
 ) {

@@ -10,10 +10,9 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName};
 use vatwork_types::ShardId;
 
-use super::Sorter;
+use super::{Sorter, moves::MoveIndex};
 use crate::{
     identity::{Identity, ObjectId, PromiseId, Sender},
-    location::get_location,
     references::{bodies::BodyId, is_counted, table::is_name_counted},
     storage::{KeyPart, encode_into},
 };
@@ -90,7 +89,9 @@ pub enum Fact<'a> {
     HasReceipt,
 }
 
-pub struct ReferenceGraph {
+pub struct ReferenceGraph<'m> {
+    pub moves: &'m MoveIndex,
+    /// Lacks a component in a transfer, whose entries are therefore treated like those of a terminated one.
     pub live_incarnations: FxHashMap<Sender, Incarnation>,
     sorter: Box<dyn Sorter>,
     /// The node of `open_element`, which the sorter has yet to receive.
@@ -99,10 +100,10 @@ pub struct ReferenceGraph {
     target_buffer: Vec<u8>,
 }
 
-impl ReferenceGraph {
-    pub fn new(sorter: Box<dyn Sorter>) -> Self {
+impl<'m> ReferenceGraph<'m> {
+    pub fn new(moves: &'m MoveIndex, sorter: Box<dyn Sorter>) -> Self {
         let (live_incarnations, open_element, target_buffer) = Default::default();
-        Self { live_incarnations, sorter, open_node: None, open_element, target_buffer }
+        Self { moves, live_incarnations, sorter, open_node: None, open_element, target_buffer }
     }
 
     pub fn add_fact(&mut self, node: Node, fact: Fact<'_>) {
@@ -125,19 +126,25 @@ impl ReferenceGraph {
     pub fn add_identity_edge(&mut self, source: Option<Node>, shard: ShardId, identity: Identity) {
         let target = match identity {
             Identity::Resolver(resolver) => return self.add_resolver(resolver.promise),
-            Identity::Object(object) if get_location(object.owner) == shard => {
+            Identity::Object(object) if self.moves.is_local_object(shard, object) => {
                 return self.add_name_edge(
                     source,
                     Sender::from_component(object.owner),
                     object.name,
                 );
             }
+            Identity::Object(object) if self.is_arriving(shard, object) => return,
             Identity::Object(object) if is_counted(&identity) => Node::RemoteObject(shard, object),
             Identity::Promise(promise) => Node::Promise(shard, promise),
             Identity::Body(body) => Node::Body(shard, body),
             _ => return,
         };
         self.add_edge(source, target);
+    }
+
+    /// Whether the counts of `object` in `shard` are about to be merged into its entry, which other shards count already.
+    pub fn is_arriving(&self, shard: ShardId, object: ObjectId) -> bool {
+        self.moves.find_transfer(object.owner).is_some_and(|transfer| transfer.destination == shard)
     }
 
     pub fn add_resolver(&mut self, promise: PromiseId) {

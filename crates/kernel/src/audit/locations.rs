@@ -3,13 +3,14 @@
 use rustc_hash::FxHashMap;
 use vatwork_types::{ShardId, state::StateReader};
 
-use super::{Readers, read_row, visit_rows};
+use super::{Readers, read_row, visit_items_in_transit, visit_rows};
 use crate::{
-    channels::frame::{Item, decode_items},
-    identity::{HolderId, Message, PromiseId, Resolver},
+    channels::frame::Item,
+    identity::{HolderId, HolderKind, Message, PromiseId, Resolver},
+    moves::image::Row,
     ordering::locations::{Location, LocationReport},
     storage::{
-        rows::{Event, Promise, Referent, Subscriber},
+        rows::{Event, Referent, Subscriber},
         schema::*,
     },
 };
@@ -24,7 +25,7 @@ pub struct MisplacedResolver {
 /// What stores a resolver, which decides the locations that lead to it.
 #[derive(Clone, Copy)]
 enum Container {
-    Entry(HolderId),
+    Entry(ShardId, HolderId),
     /// A message to a fulfilled promise is reported only when that forwards it.
     Backlog,
     Other,
@@ -40,7 +41,7 @@ struct LocationAuditor<'a, F> {
 /// Visits each resolver in `readers` whose record is there too, and does not lead to it.
 pub fn visit_misplaced_resolvers(readers: &Readers, visit: impl FnMut(MisplacedResolver)) {
     let mut reports_in_transit = FxHashMap::default();
-    visit_items_in_transit(readers, |_, item| {
+    visit_items_in_transit(readers, |_, _, item| {
         if let Item::Location(promise, report) = item
             && reports_in_transit.get(&promise).is_none_or(|known| report.supersedes(*known))
         {
@@ -48,22 +49,9 @@ pub fn visit_misplaced_resolvers(readers: &Readers, visit: impl FnMut(MisplacedR
         }
     });
     let mut auditor = LocationAuditor { readers, reports_in_transit, visit };
-    visit_items_in_transit(readers, |peer, item| auditor.check_item(peer, &item));
+    visit_items_in_transit(readers, |_, peer, item| auditor.check_item(peer, &item));
     for (shard, reader) in readers {
         auditor.check_shard(*shard, *reader);
-    }
-}
-
-/// Visits each item in an outbox, with the peer that has yet to apply it.
-fn visit_items_in_transit(readers: &Readers, mut visit: impl FnMut(ShardId, Item)) {
-    for (shard, reader) in readers {
-        visit_rows(*reader, |SegmentKey(peer, sequence), segment| {
-            let channel = readers.get(&peer).and_then(|peer| read_row(*peer, ChannelKey(*shard)));
-            if channel.is_none_or(|channel| channel.next_inbound_sequence <= sequence) {
-                let items = decode_items(&segment.payload).expect("stored segment is well-formed");
-                items.into_iter().for_each(|item| visit(peer, item));
-            }
-        });
     }
 }
 
@@ -72,7 +60,7 @@ impl<F: FnMut(MisplacedResolver)> LocationAuditor<'_, F> {
         let here = Location::HeldIn(shard);
         visit_rows(reader, |EntryKey(holder, _), entry| {
             if let Referent::Resolver(held) = entry.referent {
-                self.check_resolver(held.resolver, here, Container::Entry(holder));
+                self.check_resolver(held.resolver, here, Container::Entry(shard, holder));
             }
         });
         visit_rows(reader, |_: EventKey, event| match event {
@@ -81,6 +69,9 @@ impl<F: FnMut(MisplacedResolver)> LocationAuditor<'_, F> {
                 self.check_resolver(reply, here, Container::Other);
             }
             _ => {}
+        });
+        visit_rows(reader, |_: HeldMessageKey, message| {
+            self.check_message(&message, here, Container::Other)
         });
         visit_rows(reader, |FlowItemKey(_, peer, ..), item| self.check_item(peer, &item));
         visit_rows(reader, |PipelinedKey(promise, _), message| {
@@ -107,12 +98,36 @@ impl<F: FnMut(MisplacedResolver)> LocationAuditor<'_, F> {
         if let Some(message) = item.get_message() {
             self.check_message(message, Location::HeldIn(peer), Container::Other);
         }
+        let Item::Image(page) = item else { return };
+        let holder = HolderId::from_component(peer, page.component);
+        for row in &page.rows {
+            let (actual, container) = match row {
+                Row::Entry(..) => (Location::HeldIn(peer), Container::Entry(peer, holder)),
+                Row::Follower(promise, _) => (Location::WaitsFor(*promise), Container::Other),
+                Row::PipelinedMessage(_) => (Location::HeldIn(peer), Container::Backlog),
+                _ => (Location::HeldIn(peer), Container::Other),
+            };
+            row.list_resolvers()
+                .into_iter()
+                .for_each(|resolver| self.check_resolver(resolver, actual, container));
+        }
     }
 
     fn check_message(&mut self, message: &Message, actual: Location, container: Container) {
         message
             .iter_resolvers()
             .for_each(|resolver| self.check_resolver(resolver, actual, container));
+    }
+
+    /// Whether `holder` can have a retried call that waits for `attempt`. A move subscribes its watchers anew.
+    fn may_await_attempt(&self, shard: ShardId, holder: HolderId, attempt: PromiseId) -> bool {
+        self.readers.get(&shard).is_none_or(|&reader| {
+            let subscriber =
+                read_row(reader, PromiseKey(attempt)).and_then(|row| row.first_subscriber);
+            matches!(subscriber, Some(Subscriber::Watcher(watcher, _)) if watcher == holder)
+                || holder.kind != HolderKind::Component
+                || read_row(reader, RouteKey(holder.to_component(shard))).is_some()
+        })
     }
 
     fn check_resolver(&mut self, resolver: Resolver, actual: Location, container: Container) {
@@ -133,10 +148,9 @@ impl<F: FnMut(MisplacedResolver)> LocationAuditor<'_, F> {
         };
         let is_correct = match (recorded, container) {
             (Some(location), _) if location == actual => true,
-            (Some(Location::WaitsFor(attempt)), Container::Entry(holder)) => matches!(
-                read_row(reader, PromiseKey(attempt)),
-                Some(Promise { first_subscriber: Some(Subscriber::Watcher(watcher, _)), .. }) if watcher == holder
-            ),
+            (Some(Location::WaitsFor(attempt)), Container::Entry(shard, holder)) => {
+                self.may_await_attempt(shard, holder, attempt)
+            }
             (Some(location), Container::Backlog) => {
                 location == implied || matches!(location, Location::WaitsFor(_))
             }

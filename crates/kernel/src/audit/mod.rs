@@ -7,12 +7,14 @@ mod exits;
 mod graph;
 pub(crate) mod locations;
 mod modules;
+pub(crate) mod moves;
 mod reachability;
 mod recount;
 mod reference_trees;
 mod scratch;
 #[cfg(test)]
 mod tests;
+mod transit;
 mod trees;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,10 +26,12 @@ use crate::{
 };
 use graph::{Fact, Node, ReferenceGraph};
 use locations::MisplacedResolver;
+use moves::MoveIndex;
 use reachability::AdjacencyTable;
 use recount::ShardAuditor;
 pub(crate) use recount::{Readers, read_row, visit_rows};
 pub use scratch::{AuditScratch, SortedTable, Sorter};
+pub(crate) use transit::visit_items_in_transit;
 use vatwork_types::{ShardId, state::StateReader};
 
 /// The findings of [`audit_shards`], sorted. Their counts include those that are not listed.
@@ -42,6 +46,8 @@ pub struct AuditReport {
     pub cycle_member_count: u64,
     /// The result of [`list_obsolete_components`].
     pub obsolete_components: Vec<String>,
+    /// The components that are moving. The counts of their own entries are not checked while their rows are in transit.
+    pub unfinished_moves: Vec<String>,
     /// Rows in all shards.
     pub row_count: u64,
     /// The same by table, for the tables that have any.
@@ -90,7 +96,11 @@ pub fn audit_with_scratch(
 ) -> AuditReport {
     let readers: BTreeMap<_, _> = shards.iter().copied().collect();
     let mut mismatches = Findings::new(max_listed_count);
-    let graph = build_graph(&readers, sorter, &mut mismatches);
+    let (moves, mut unfinished_moves) =
+        (MoveIndex::read(&readers), Findings::new(max_listed_count));
+    moves.check_hosts(&readers, &mut mismatches);
+    moves.describe_unfinished_moves(&readers, &mut unfinished_moves);
+    let graph = build_graph(&readers, &moves, sorter, &mut mismatches);
     mismatches.extend(charges::find_charge_mismatches(&readers));
     bodies::check_bodies(&readers, &mut mismatches);
     locations::visit_misplaced_resolvers(
@@ -104,7 +114,7 @@ pub fn audit_with_scratch(
             }));
         },
     );
-    reference_trees::check_reference_trees(&readers, &mut mismatches);
+    reference_trees::check_reference_trees(&readers, &moves, &mut mismatches);
     let (mut adjacency, mut cycles) = (AdjacencyTable::new(table), Findings::new(max_listed_count));
     counts::check_counts(graph, &mut adjacency, &mut mismatches);
     adjacency.find_unreachable_originals(&mut cycles);
@@ -115,17 +125,19 @@ pub fn audit_with_scratch(
         cycle_member_count: cycles.count,
         cycles: cycles.into_sorted(),
         obsolete_components: list_obsolete_components(shards),
+        unfinished_moves: unfinished_moves.into_sorted(),
         row_count: table_row_counts.values().sum(),
         table_row_counts,
     }
 }
 
-fn build_graph(
+fn build_graph<'m>(
     readers: &Readers,
+    moves: &'m MoveIndex,
     sorter: Box<dyn Sorter>,
     mismatches: &mut Findings,
-) -> ReferenceGraph {
-    let mut graph = ReferenceGraph::new(sorter);
+) -> ReferenceGraph<'m> {
+    let mut graph = ReferenceGraph::new(moves, sorter);
     for shard in readers.keys() {
         ShardAuditor::new(*shard, readers, &mut graph, mismatches).record_holders();
     }
@@ -139,20 +151,24 @@ fn build_graph(
 }
 
 /// The pending promises whose resolver is in none of these shards, nor in their outboxes.
-pub(crate) fn list_orphaned_promises(readers: &Readers, sorter: Box<dyn Sorter>) -> Vec<PromiseId> {
+pub(crate) fn list_orphaned_promises(
+    readers: &Readers,
+    moves: &MoveIndex,
+    sorter: Box<dyn Sorter>,
+) -> Vec<PromiseId> {
     let (mut pending, mut resolvable) = (BTreeSet::new(), BTreeSet::new());
     // The result of a one-way message has no promise record, so it is not a `PendingPromise`.
     for reader in readers.values() {
         visit_rows(*reader, |OneWayResultKey(promise), _| pending.extend([promise]));
     }
-    build_graph(readers, sorter, &mut Findings::new(0)).visit_facts(|node, fact, _| {
-        match (node, fact) {
-            (Node::Promise(_, promise), Fact::PendingPromise) => pending.extend([promise]),
-            (Node::Promise(_, promise), Fact::HasResolver | Fact::HasReceipt) => {
-                resolvable.extend([promise])
-            }
-            _ => {}
+    build_graph(readers, moves, sorter, &mut Findings::new(0)).visit_facts(|node, fact, _| match (
+        node, fact,
+    ) {
+        (Node::Promise(_, promise), Fact::PendingPromise) => pending.extend([promise]),
+        (Node::Promise(_, promise), Fact::HasResolver | Fact::HasReceipt) => {
+            resolvable.extend([promise])
         }
+        _ => {}
     });
     pending.difference(&resolvable).copied().collect()
 }

@@ -16,6 +16,7 @@ use super::{
 use crate::{
     channels::frame::{Item, decode_items},
     identity::{HolderId, Identity, Message, PromiseId, Sender, iter_outcome_slots},
+    moves::image::Row,
     names::{DURABLE, derive_session_name, get_lifetime, has_ended, is_root},
     references::bodies::StoredBody,
     storage::{Key, KeyRange, decode, encode, rows::*, schema::*},
@@ -35,10 +36,10 @@ pub fn read_row<K: Key>(reader: &dyn StateReader, key: K) -> Option<K::Row> {
     reader.get(&key.to_bytes()).map(|value| decode(&value))
 }
 
-pub struct ShardAuditor<'a> {
+pub struct ShardAuditor<'a, 'm> {
     shard: ShardId,
     readers: &'a Readers<'a>,
-    graph: &'a mut ReferenceGraph,
+    graph: &'a mut ReferenceGraph<'m>,
     mismatches: &'a mut Findings,
     live_counts: BTreeMap<HolderId, LiveCounts>,
     /// The collections whose elements are in the garbage queue.
@@ -46,11 +47,11 @@ pub struct ShardAuditor<'a> {
     import_checksum: u64,
 }
 
-impl<'a> ShardAuditor<'a> {
+impl<'a, 'm> ShardAuditor<'a, 'm> {
     pub fn new(
         shard: ShardId,
         readers: &'a Readers<'a>,
-        graph: &'a mut ReferenceGraph,
+        graph: &'a mut ReferenceGraph<'m>,
         mismatches: &'a mut Findings,
     ) -> Self {
         let (live_counts, freed_collections, import_checksum) = Default::default();
@@ -60,7 +61,9 @@ impl<'a> ShardAuditor<'a> {
     /// Must run for every shard before `recount_tables` runs for any.
     pub fn record_holders(mut self) {
         self.visit_table(|auditor, ComponentKey(holder), component| {
-            if matches!(component.status, Status::Running | Status::Suspended { .. }) {
+            if matches!(component.status, Status::Running | Status::Suspended { .. })
+                && !auditor.is_in_transfer(holder)
+            {
                 let sender = auditor.get_sender(holder);
                 auditor.graph.live_incarnations.insert(sender, component.incarnation);
             }
@@ -80,6 +83,7 @@ impl<'a> ShardAuditor<'a> {
         self.visit_table(Self::count_promise);
         self.visit_table(|auditor, key: SubscriberKey, row| auditor.count_subscriber(key.0, row));
         self.visit_table(|auditor, _: PipelinedKey, message| auditor.count_message(&message));
+        self.visit_table(|auditor, _: HeldMessageKey, message| auditor.count_message(&message));
         self.visit_table(Self::count_watcher);
         self.visit_table(Self::count_result);
         self.visit_table(|auditor, _: EventKey, event| auditor.count_event(event));
@@ -102,6 +106,11 @@ impl<'a> ShardAuditor<'a> {
 
     fn get_sender(&self, holder: HolderId) -> Sender {
         Sender::new(self.shard, holder)
+    }
+
+    fn is_in_transfer(&self, holder: HolderId) -> bool {
+        !holder.is_session()
+            && self.graph.moves.find_transfer(holder.to_component(self.shard)).is_some()
     }
 
     fn get_live_incarnation(&self, holder: HolderId) -> Option<Incarnation> {
@@ -301,7 +310,12 @@ impl<'a> ShardAuditor<'a> {
 
     fn count_remote_object(&mut self, RemoteObjectKey(object): RemoteObjectKey, row: RemoteObject) {
         let node = Node::RemoteObject(self.shard, object);
-        self.graph.add_fact(node, Fact::StoredCount(row.reference_count));
+        if self.graph.moves.is_local_object(self.shard, object) {
+            self.mismatches.push(format!("{node} is local, but has a row in remote_objects"));
+        }
+        if !self.graph.is_arriving(self.shard, object) {
+            self.graph.add_fact(node, Fact::StoredCount(row.reference_count));
+        }
         self.graph.add_identity_edge(Some(node), row.parent, Identity::Object(object));
     }
 
@@ -411,10 +425,18 @@ impl<'a> ShardAuditor<'a> {
 
     /// `peer` has yet to apply `item`.
     fn count_item(&mut self, peer: ShardId, item: Item) {
-        item.iter_slots().for_each(|identity| self.add_root(*identity));
+        // A page's resolvers are counted below, wherever they are.
+        let is_page = matches!(item, Item::Image(_));
+        let slots =
+            item.iter_slots().filter(|slot| !(is_page && matches!(slot, Identity::Resolver(_))));
+        slots.for_each(|identity| self.add_root(*identity));
         match item {
             Item::Message(message) | Item::KeyedMessage(message, _) | Item::Spawn(message, _) => {
                 message.reply.into_iter().for_each(|reply| self.graph.add_resolver(reply.promise));
+            }
+            Item::Image(page) => {
+                let resolvers = page.rows.iter().flat_map(Row::list_resolvers);
+                resolvers.for_each(|resolver| self.graph.add_resolver(resolver.promise));
             }
             Item::Receipt(promise) => {
                 self.graph.add_fact(Node::Promise(peer, promise), Fact::HasReceipt)
@@ -444,7 +466,7 @@ impl<'a> ShardAuditor<'a> {
 
     fn check_usage(&mut self, UsageKey(holder): UsageKey, usage: Usage) {
         let recount = self.live_counts.remove(&holder).unwrap_or_default();
-        if recount != usage.live {
+        if recount != usage.live && !self.is_in_transfer(holder) {
             let holder = self.get_sender(holder);
             self.mismatches.push(format!("{holder} has {:?}, but recount={recount:?}", usage.live));
         }

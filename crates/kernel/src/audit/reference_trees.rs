@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use vatwork_types::{ComponentId, ShardId};
 
-use super::{Findings, Readers, read_row, visit_rows};
+use super::{Findings, Readers, moves::MoveIndex, read_row, visit_items_in_transit, visit_rows};
 use crate::{
-    channels::frame::{Item, decode_items},
-    location::{find_holder, get_location},
+    channels::frame::Item,
+    identity::HolderId,
     ordering::reference_tree::{TreeChange, TreeNode},
     storage::{Key, reference_counts::visit_references, rows::Status, schema::*},
 };
@@ -17,6 +17,7 @@ type Edge = (ComponentId, ShardId, ShardId);
 
 struct TreeAuditor<'a> {
     readers: &'a Readers<'a>,
+    moves: &'a MoveIndex,
     mismatches: &'a mut Findings,
     round: u64,
     /// The counts that the items in transit account for.
@@ -26,7 +27,11 @@ struct TreeAuditor<'a> {
 }
 
 /// Checks nothing during a registration, whose trees are incomplete.
-pub(super) fn check_reference_trees(readers: &Readers, mismatches: &mut Findings) {
+pub(super) fn check_reference_trees(
+    readers: &Readers,
+    moves: &MoveIndex,
+    mismatches: &mut Findings,
+) {
     let rows = readers.values().filter_map(|reader| read_row(*reader, RegistrationKey(())));
     let registrations = Vec::from_iter(rows);
     if registrations.iter().any(|registration| !registration.is_finished()) {
@@ -34,8 +39,12 @@ pub(super) fn check_reference_trees(readers: &Readers, mismatches: &mut Findings
     }
     let round = registrations.iter().map(|registration| registration.round).max().unwrap_or(0);
     let (transit_counts, last_member) = Default::default();
-    let mut auditor = TreeAuditor { readers, mismatches, round, transit_counts, last_member };
-    readers.keys().for_each(|shard| auditor.count_changes_in_transit(*shard));
+    let mut auditor =
+        TreeAuditor { readers, moves, mismatches, round, transit_counts, last_member };
+    visit_items_in_transit(readers, |source, peer, item| auditor.count_change(source, peer, item));
+    for (&component, moved) in &moves.components {
+        moved.routes.keys().for_each(|shard| auditor.check_member(*shard, component));
+    }
     for (&shard, &reader) in readers {
         visit_rows(reader, |TreeNodeKey(_, component), node| {
             auditor.check_node(shard, component, &node)
@@ -48,6 +57,7 @@ pub(super) fn check_reference_trees(readers: &Readers, mismatches: &mut Findings
         auditor.check_table::<PipelinedKey>(shard);
         auditor.check_table::<EventKey>(shard);
         auditor.check_table::<FlowItemKey>(shard);
+        auditor.check_table::<HeldMessageKey>(shard);
     }
 }
 
@@ -63,38 +73,39 @@ impl TreeAuditor<'_> {
     }
 
     fn is_live(&self, component: ComponentId) -> bool {
-        let host = get_location(component);
-        let row =
-            find_holder(host, component).and_then(|key| self.read_row(host, ComponentKey(key)));
+        if let Some(moved) = self.moves.components.get(&component) {
+            return moved.is_live;
+        }
+        let row = self.read_row(component.shard, ComponentKey(HolderId::from_home(component)));
         row.is_some_and(|row| !matches!(row.status, Status::Terminated { .. }))
     }
 
-    fn count_changes_in_transit(&mut self, source: ShardId) {
-        visit_rows(self.readers[&source], |SegmentKey(peer, sequence), segment| {
-            let channel = self.read_row(peer, ChannelKey(source)).unwrap_or_default();
-            if sequence < channel.next_inbound_sequence {
-                return;
-            }
-            for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
-                let Item::Tree(component, change) = item else { continue };
-                let (parent, child, delta) = match change {
-                    TreeChange::Introduce => (source, peer, 1),
-                    TreeChange::Leave { parent } => (parent, source, 1),
-                    TreeChange::Release { child } => (peer, child, 1),
-                    TreeChange::Register => (peer, source, -1),
-                    _ => continue,
-                };
-                *self.transit_counts.entry((component, parent, child)).or_default() += delta;
-            }
-        });
+    fn count_change(&mut self, source: ShardId, peer: ShardId, item: Item) {
+        let Item::Tree(component, change) = item else { return };
+        let (parent, child, delta) = match change {
+            TreeChange::Introduce | TreeChange::IntroduceWithRoute(_) => (source, peer, 1),
+            TreeChange::Leave { parent } => (parent, source, 1),
+            TreeChange::Release { child } => (peer, child, 1),
+            TreeChange::Register => (peer, source, -1),
+            _ => return,
+        };
+        *self.transit_counts.entry((component, parent, child)).or_default() += delta;
     }
 
     fn check_node(&mut self, shard: ShardId, component: ComponentId, node: &TreeNode) {
+        let route = self.read_row(shard, RouteKey(component));
         if !self.is_live(component) {
-            if node.parent.is_none() {
+            // The home learns of an exit elsewhere only with the proof.
+            if node.parent.is_none() && route.is_none_or(|route| route.host == shard) {
                 self.mismatches.push(format!("the reference tree of {component} is not dissolved"));
             }
             return;
+        }
+        let host = self.moves.get_host(component);
+        if route.is_none() && host != component.shard {
+            self.mismatches.push(format!(
+                "shard={shard} is in the tree of {component}, but has no route to shard={host}"
+            ));
         }
         let edges = node.children.keys().map(|child| (shard, *child));
         for (parent, child) in edges.chain(node.parent.map(|parent| (parent, shard))) {
@@ -125,7 +136,7 @@ impl TreeAuditor<'_> {
         }
         let find_parent = |shard: &ShardId| self.read_node(*shard, component)?.parent;
         let mut path = std::iter::successors(Some(shard), find_parent).take(self.readers.len());
-        if !path.any(|ancestor| ancestor == get_location(component)) && self.is_live(component) {
+        if !path.any(|ancestor| ancestor == component.shard) && self.is_live(component) {
             self.mismatches
                 .push(format!("shard={shard} references {component}, but is not in its tree"));
         }

@@ -28,7 +28,7 @@ use vatwork_types::{
 
 use crate::{
     Kernel, Sorter,
-    audit::list_orphaned_promises,
+    audit::{list_orphaned_promises, moves::MoveIndex},
     delivery::routing::create_failure,
     identity::Identity,
     storage::{rows::ShardOrigin, schema::HeaderKey},
@@ -51,7 +51,11 @@ pub fn plan_replacements(
     let (stale_replicas, survivors) =
         shards.iter().copied().partition(|(shard, _)| lost_shards.contains(shard));
     let mut survey = Survey::read_survivors(&survivors, lost_shards);
-    survey.orphaned_promises.extend(list_orphaned_promises(&survivors, sorter));
+    survey.orphaned_promises.extend(list_orphaned_promises(
+        &survivors,
+        &MoveIndex::read(&survivors),
+        sorter,
+    ));
     let find_losses = |(shard, replica)| (shard, Losses::find(shard, replica, &mut survey));
     let all_losses = Vec::from_iter(stale_replicas.into_iter().map(find_losses));
     let mut replacements = Replacements::build(survey, lost_shards, unix_time_us);

@@ -188,13 +188,11 @@ impl Survey {
         for slot in item.iter_slots().filter(|slot| is_counted(slot)) {
             self.add_balance(*slot, source, -1);
         }
-        match *item {
-            Item::Decrement(identity) => self.add_balance(identity, destination, -1),
-            Item::ChargeFence(holder) => self.add_charge_balance(Sender::new(source, holder), -1),
-            Item::Charge(holder, delta_bytes) => {
-                self.add_charge_balance(Sender::new(destination, holder), delta_bytes);
-            }
-            _ => {}
+        if let Item::Decrement(identity) = *item {
+            self.add_balance(identity, destination, -1);
+        }
+        if let Some((sender, bytes)) = item.find_queued_bytes(source, destination) {
+            self.add_charge_balance(sender, bytes);
         }
     }
 

@@ -36,7 +36,7 @@ use std::collections::BTreeMap;
 pub use export::Export;
 pub use import::Import;
 pub use offer::{ImageOffer, ImageRequest};
-pub use page::Page;
+pub use page::{Page, Row};
 use rustc_hash::FxHashMap;
 use vatwork_abi::ModuleHash;
 use vatwork_types::ComponentId;

@@ -111,6 +111,17 @@ impl Row {
         }
     }
 
+    pub fn list_resolvers(&self) -> Vec<Resolver> {
+        match (self, self.get_event()) {
+            (Self::Entry(_, Entry { referent: Referent::Resolver(held), .. }), _) => {
+                vec![held.resolver]
+            }
+            (Self::Follower(_, resolver), _) => vec![*resolver],
+            (_, Some(Event::Migration(migration))) => Vec::from_iter(migration.reply),
+            _ => self.get_message().into_iter().flat_map(Message::iter_resolvers).collect(),
+        }
+    }
+
     pub fn is_copy(&self) -> bool {
         matches!(self, Self::ModuleChunk(..) | Self::Description(..) | Self::Keys(_))
     }
