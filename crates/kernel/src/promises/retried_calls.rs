@@ -63,7 +63,7 @@ impl Kernel {
         if let Some(Attempt { result, resolver, .. }) = self.find_attempt(component, name) {
             let location =
                 if is_awaited { Location::WaitsFor(result) } else { Location::HeldIn(self.shard) };
-            self.store_location(resolver.promise, LocationReport::from_stored(resolver, location));
+            self.send_report(resolver.promise, LocationReport::from_stored(resolver, location));
         }
     }
 
@@ -148,7 +148,7 @@ impl Kernel {
         &mut self,
         component: HolderId,
         name: LocalName,
-        Attempt { result, resolver: Resolver { promise, .. }, resolver_name }: Attempt,
+        Attempt { result, resolver: resolver @ Resolver { promise, .. }, resolver_name }: Attempt,
     ) {
         let mut outcome = self.copy_outcome(result);
         // An idempotent method's error answers for every attempt, and the kernel's reason only for the last.
@@ -165,10 +165,16 @@ impl Kernel {
             row.callee = callee;
         }
         if let Some(origin) = self.find_origin(result) {
-            self.set_origin(promise, origin);
+            self.send_origin(promise, origin);
         }
         self.update_resolver(component, resolver_name, None);
         self.remove_watcher(component, name);
-        self.settle_promise(promise, outcome);
+        match promise.shard == self.shard {
+            true => self.settle_promise(promise, outcome),
+            // The component has moved away from the record, so its exit waits for this result.
+            false => self.run_for_decider(self.get_sender(component), |kernel| {
+                kernel.send_result(resolver, outcome)
+            }),
+        }
     }
 }

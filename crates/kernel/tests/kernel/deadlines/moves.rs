@@ -21,7 +21,8 @@ impl Scenario {
     }
 
     fn watch_proof(&mut self, watcher: Spawned, component: Spawned) {
-        let monitor = self.client.call_method::<[Slot; 1]>(watcher.root, "monitor", component.root)[0];
+        let monitor =
+            self.client.call_method::<[Slot; 1]>(watcher.root, "monitor", component.root)[0];
         self.call(watcher.root, "watch", (monitor, PROOF..PROOF + 1));
     }
 
@@ -29,7 +30,7 @@ impl Scenario {
         self.client.submit_command(create_call(target, method, arguments))
     }
 
-    fn terminate_component(&mut self, component: Spawned) {
+    fn request_termination(&mut self, component: Spawned) {
         self.call(component.admin, TERMINATE, TerminateArguments { reason: "test".into() });
     }
 
@@ -40,7 +41,8 @@ impl Scenario {
 
 /// No failover, and one of each shard in `shards` at each round of a move.
 fn list_failovers(shards: Range<u32>) -> Vec<Option<(u32, u32)>> {
-    let failovers = shards.flat_map(|shard| (0..MOVE_ROUND_COUNT).map(move |round| Some((shard, round))));
+    let failovers =
+        shards.flat_map(|shard| (0..MOVE_ROUND_COUNT).map(move |round| Some((shard, round))));
     failovers.chain([None]).collect()
 }
 
@@ -48,7 +50,9 @@ fn list_failovers(shards: Range<u32>) -> Vec<Option<(u32, u32)>> {
 fn component_answers_from_each_shard_that_it_moves_to_and_no_former_host_is_needed() {
     let mut client = Client::new(4);
     let counter = client.spawn_service(2);
-    for (total, (previous_shard, shard)) in (1..).zip([(2, 3), (3, 1), (1, 2), (2, 3), (3, 3), (3, 4)]) {
+    for (total, (previous_shard, shard)) in
+        (1..).zip([(2, 3), (3, 1), (1, 2), (2, 3), (3, 3), (3, 4)])
+    {
         let report = client.move_component(counter.admin, shard).unwrap();
         assert_eq!((report.previous_shard, report.shard), (previous_shard, shard));
         assert_eq!(client.call_method::<u64>(counter.root, "add", 1), total);
@@ -62,7 +66,9 @@ fn component_answers_from_each_shard_that_it_moves_to_and_no_former_host_is_need
 
 #[test]
 fn messages_keep_their_order_while_their_target_or_their_sender_moves() {
-    for (is_sender_moving, sender_shard) in [(false, 2), (false, 3), (false, 4), (true, 2), (true, 4)] {
+    for (is_sender_moving, sender_shard) in
+        [(false, 2), (false, 3), (false, 4), (true, 2), (true, 4)]
+    {
         for failover in list_failovers(2..5) {
             let mut scenario = Scenario::for_moves(4);
             let (escrow, sender) = (scenario.escrow, scenario.spawn_peer(sender_shard));
@@ -71,15 +77,29 @@ fn messages_keep_their_order_while_their_target_or_their_sender_moves() {
             let request_id = scenario.client.submit_move(moved.admin, 3, 5000);
             for round in 0..2 * MOVE_ROUND_COUNT {
                 let first_label = 1 + 3 * Label::from(round);
-                scenario.submit_call(sender.root, "send", (escrow.root, first_label..first_label + 3));
+                scenario.submit_call(
+                    sender.root,
+                    "send",
+                    (escrow.root, first_label..first_label + 3),
+                );
                 if let Some((shard, _)) = failover.filter(|failover| failover.1 == round) {
                     scenario.client.restart_leader(shard);
                 }
                 scenario.client.run_round();
             }
-            let case = format!("is_sender_moving={is_sender_moving} sender_shard={sender_shard} failover={failover:?}");
-            assert_eq!(scenario.client.wait_for_move(request_id).map(|report| report.shard), Ok(3), "{case}");
-            assert_eq!(scenario.read_labels(), Vec::from_iter(0..1 + 6 * Label::from(MOVE_ROUND_COUNT)), "{case}");
+            let case = format!(
+                "is_sender_moving={is_sender_moving} sender_shard={sender_shard} failover={failover:?}"
+            );
+            assert_eq!(
+                scenario.client.wait_for_move(request_id).map(|report| report.shard),
+                Ok(3),
+                "{case}"
+            );
+            assert_eq!(
+                scenario.read_labels(),
+                Vec::from_iter(0..1 + 6 * Label::from(MOVE_ROUND_COUNT)),
+                "{case}"
+            );
             assert_eq!(scenario.count_rows("held_messages"), 0, "{case}");
         }
     }
@@ -87,23 +107,21 @@ fn messages_keep_their_order_while_their_target_or_their_sender_moves() {
 
 #[test]
 fn timer_and_proof_follow_messages_that_a_move_has_held() {
-    let mut scenario = Scenario::for_moves(4);
-    let (escrow, payer) = (scenario.escrow, scenario.spawn_peer(4));
+    let mut scenario = Scenario::for_moves(5);
+    let [escrow, payer, silent] = [scenario.escrow, scenario.spawn_peer(4), scenario.spawn_peer(5)];
     scenario.watch_proof(escrow, payer);
+    scenario.call(silent.root, "send", (escrow.root, 0..0));
     scenario.call(payer.root, "send", (escrow.root, 0..1));
     scenario.set_timer(Duration::from_secs(1));
-    // Shard 4 answers the hold, and then hears of the new host neither directly nor from its parent.
-    scenario.client.broken_links.extend([(2, 3), (3, 4)]);
+    scenario.client.broken_links.insert((5, 2));
     let request_id = scenario.client.submit_move(escrow.admin, 3, 5000);
-    scenario.client.broken_links.remove(&(2, 3));
-    scenario.client.run_until(|cluster| cluster.count_table_rows(4, ROUTES_TAG) == 1);
-    scenario.client.broken_links.extend([(1, 4), (2, 4)]);
-    scenario.client.wait_for_move(request_id).unwrap();
-    scenario.client.run_for(Duration::from_millis(10));
-    scenario.client.broken_links.clear();
-    scenario.client.broken_links.insert((3, 4));
+    scenario.client.run_for(MOVE_ROUND_COUNT * ROUND_TIME);
     scenario.call(payer.root, "send", (escrow.root, 1..300));
-    scenario.terminate_component(payer);
+    scenario.request_termination(payer);
+    scenario.client.run_for(Duration::from_secs(2));
+    assert_eq!(scenario.count_rows("held_messages"), 299);
+    scenario.client.broken_links = [(4, 3)].into();
+    scenario.client.wait_for_move(request_id).unwrap();
     scenario.client.run_for(LONG_OUTAGE);
     scenario.client.broken_links.clear();
     let labels = scenario.read_labels();
@@ -121,7 +139,7 @@ fn private_proof_follows_a_result_whose_record_has_stayed_in_the_former_host() {
     scenario.client.run_until_idle();
     scenario.client.broken_links.insert((2, 3));
     scenario.call(payer.root, "resolve", ());
-    scenario.terminate_component(payer);
+    scenario.request_termination(payer);
     scenario.client.run_for(LONG_OUTAGE);
     scenario.client.broken_links.clear();
     assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
@@ -153,15 +171,18 @@ fn timer_follows_the_result_of_a_callee_that_has_moved_before_or_after_the_call(
 fn retried_call_ends_before_the_proof_of_its_callee_after_its_caller_has_moved_twice() {
     let mut scenario = Scenario::for_moves(5);
     let (escrow, payer) = (scenario.escrow, scenario.spawn_peer(5));
-    let [promise]: [Slot; 1] = scenario.client.call_method(escrow.root, "call_with_retry", payer.root);
+    let [promise]: [Slot; 1] =
+        scenario.client.call_method(escrow.root, "call_with_retry", payer.root);
     scenario.call(escrow.root, "watch", (promise, RESULT..RESULT + 1));
     scenario.watch_proof(escrow, payer);
-    [3, 4].into_iter().for_each(|shard| _ = scenario.client.move_component(escrow.admin, shard).unwrap());
+    [3, 4]
+        .into_iter()
+        .for_each(|shard| _ = scenario.client.move_component(escrow.admin, shard).unwrap());
     scenario.client.run_until_idle();
     scenario.client.audit_state();
     scenario.client.broken_links.insert((4, 2));
     scenario.call(payer.root, "resolve", ());
-    scenario.terminate_component(payer);
+    scenario.request_termination(payer);
     scenario.client.run_for(LONG_OUTAGE);
     scenario.client.broken_links.clear();
     assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
@@ -183,7 +204,7 @@ fn monitors_get_one_proof_of_a_moved_component_before_and_after_its_exit_record_
         }
     };
     assert_labels(&mut scenario, 0);
-    scenario.terminate_component(payer);
+    scenario.request_termination(payer);
     assert_labels(&mut scenario, 1);
     for (proof_count, route_count) in [(2, 2), (3, 0)] {
         assert_eq!(scenario.count_rows("routes"), route_count);
@@ -191,16 +212,20 @@ fn monitors_get_one_proof_of_a_moved_component_before_and_after_its_exit_record_
         assert_labels(&mut scenario, proof_count);
         let rejection = scenario.client.try_call(payer.root, "record", 1).unwrap_err();
         assert!(matches!(rejection.reason, Reason::Terminated { .. }), "{rejection:?}");
-        scenario.client.advance_time(KernelConfig::default().exit_retention + Duration::from_secs(2));
+        // Each request keeps the session open.
+        for _ in 0..3 {
+            scenario.client.advance_time(KernelConfig::default().exit_retention / 2);
+            scenario.client.discard_all_results();
+        }
         scenario.client.run_until_idle();
-        scenario.client.open_session();
     }
 }
 
 #[test]
 fn timer_follows_a_promise_that_follows_a_proof_on_its_way_to_the_home() {
     let mut scenario = Scenario::for_moves(4);
-    let (escrow, payer, follower) = (scenario.escrow, scenario.spawn_peer(3), scenario.spawn_peer(2));
+    let (escrow, payer, follower) =
+        (scenario.escrow, scenario.spawn_peer(3), scenario.spawn_peer(2));
     let promise = scenario.create_promise(follower.root);
     let [monitor]: [Slot; 1] = scenario.client.call_method(follower.root, "monitor", payer.root);
     scenario.call(follower.root, "follow", monitor);
@@ -208,7 +233,7 @@ fn timer_follows_a_promise_that_follows_a_proof_on_its_way_to_the_home() {
     scenario.client.move_component(payer.admin, 4).unwrap();
     scenario.client.run_until_idle();
     scenario.client.broken_links.insert((4, 3));
-    scenario.terminate_component(payer);
+    scenario.request_termination(payer);
     scenario.set_timer(Duration::from_millis(200));
     scenario.client.run_for(LONG_OUTAGE);
     scenario.client.broken_links.clear();
@@ -218,7 +243,9 @@ fn timer_follows_a_promise_that_follows_a_proof_on_its_way_to_the_home() {
 /// The reference reaches shard 5 for the first time at each round of the move, by a link that is slow or not.
 #[test]
 fn shard_that_joins_the_tree_during_a_move_sends_to_the_new_host() {
-    for (join_round, delay_round_count) in (0..MOVE_ROUND_COUNT).flat_map(|round| [(round, 0), (round, 30)]) {
+    for (join_round, delay_round_count) in
+        (0..MOVE_ROUND_COUNT).flat_map(|round| [(round, 0), (round, 30)])
+    {
         let mut scenario = Scenario::for_moves(5);
         let (escrow, sender) = (scenario.escrow, scenario.spawn_peer(5));
         let request_id = scenario.client.submit_move(escrow.admin, 3, 5000);
@@ -231,7 +258,11 @@ fn shard_that_joins_the_tree_during_a_move_sends_to_the_new_host() {
         scenario.client.broken_links.insert((5, 2));
         scenario.call(sender.root, "send", (escrow.root, 5..10));
         scenario.client.run_for(Duration::from_secs(2));
-        assert_eq!(read_log(&mut scenario.client, escrow.root).len(), 10, "join_round={join_round}");
+        assert_eq!(
+            read_log(&mut scenario.client, escrow.root).len(),
+            10,
+            "join_round={join_round}"
+        );
         scenario.client.broken_links.clear();
         assert_eq!(scenario.read_labels(), Vec::from_iter(0..10), "join_round={join_round}");
         scenario.client.audit_state();

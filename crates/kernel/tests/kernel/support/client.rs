@@ -204,6 +204,27 @@ impl Client {
         from_value(&self.try_spawn(shard, self.service_module, ()).unwrap())
     }
 
+    /// Returns the request's ID.
+    pub fn submit_move(&mut self, admin: Slot, shard: u32, max_pause_ms: u64) -> u64 {
+        let arguments = MoveArguments { shard, max_pause_ms: Some(max_pause_ms), pin: false };
+        self.submit_command(create_call(admin, MOVE, arguments))
+    }
+
+    pub fn wait_for_move(&mut self, request_id: u64) -> Result<MoveReport, ServiceError> {
+        match self.wait_for_response(request_id) {
+            Response::Settled(Ok(report)) => Ok(from_value(&report)),
+            Response::Settled(Err(Rejection { reason: Reason::Failed { error }, .. })) => {
+                Err(from_value(&error))
+            }
+            response => panic!("the move got {response:?}"),
+        }
+    }
+
+    pub fn move_component(&mut self, admin: Slot, shard: u32) -> Result<MoveReport, ServiceError> {
+        let request_id = self.submit_move(admin, shard, 5000);
+        self.wait_for_move(request_id)
+    }
+
     pub fn discard_all_results(&mut self) {
         let ranges = std::iter::once(0..self.next_sequence).collect();
         assert_eq!(self.run_operation(SessionOperation::DiscardResults(ranges)), Response::Done);
