@@ -105,9 +105,13 @@ impl Kernel {
         route: Route,
     ) {
         if !self.is_route_member(component) {
-            // The component has left this shard since, or it has terminated and its exit record is collected.
-            if route.host != self.shard {
-                self.store.set_route(component, route);
+            // A late introduction can name this shard, which the component has left since, or in which it has ended.
+            match (route.host == self.shard, route.is_open()) {
+                (false, _) => self.store.set_route(component, route),
+                (true, false) => {
+                    self.store.set_route(component, Route { host: component.shard, ..route })
+                }
+                (true, true) => {}
             }
         } else if route.is_open() {
             self.receive_release(peer, component, route.version, route.host);

@@ -60,6 +60,13 @@ pub struct FlushId {
     number: u64,
 }
 
+impl FlushId {
+    /// Whether it awaits only the results that are in their records already, as those of a private proof are.
+    pub(super) fn stops_at_records(self) -> bool {
+        self.kind == FlushKind::SettledWatches
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct FlushEnd {
     /// The results that joins had by then have lower numbers.

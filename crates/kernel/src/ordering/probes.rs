@@ -182,6 +182,9 @@ impl Kernel {
             // The rejections of an upgrade are paced by deliveries, so a suspension could withhold them.
             return answer(find_upgraded_component(row).is_none());
         }
+        if probe.flush.stops_at_records() {
+            return answer(false);
+        }
         let creator = row.creator.unwrap_or(HolderId::KERNEL);
         match self.find_location(promise) {
             None => answer(true),

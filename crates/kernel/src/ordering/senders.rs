@@ -4,6 +4,13 @@
 //! an answer names. A shard answers with its children, behind its own messages for the component: those in the
 //! channel, in flow queues, held for a move, and in fulfilled promises. A flush is volatile, and a new leader begins another. A
 //! query is durable until it is answered.
+//!
+//! An escrow in shard 1 has a deadline. A hub in shard 2 has passed its reference on to a payer in shard 3.
+//!
+//! 1. The payer sends its payment, and confirms that to its client. The link from shard 3 to shard 1 fails.
+//! 2. The deadline is due. Shard 1 queries shard 2, which names shard 3.
+//! 3. Shard 3 answers behind the payment, so the timer waits for the link. Shard 4 is asked nothing.
+//! 4. The payment arrives, and then the answer. The escrow handles the payment, and then the timeout.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -268,3 +268,17 @@ fn shard_that_joins_the_tree_during_a_move_sends_to_the_new_host() {
         scenario.client.audit_state();
     }
 }
+
+#[test]
+fn private_proof_of_a_moved_receiver_does_not_wait_for_the_callee_of_another_call() {
+    let mut scenario = Scenario::for_moves(5);
+    let [escrow, payer, hub] = [scenario.escrow, scenario.spawn_peer(4), scenario.spawn_peer(5)];
+    scenario.call(escrow.root, "call_and_watch", (hub.root, RESULT));
+    scenario.watch_proof(escrow, payer);
+    scenario.client.move_component(escrow.admin, 3).unwrap();
+    scenario.client.run_until_idle();
+    scenario.client.broken_links.extend([(2, 5), (3, 5)]);
+    scenario.request_termination(payer);
+    scenario.client.run_for(Duration::from_millis(100));
+    assert_eq!(read_log(&mut scenario.client, escrow.root), [PROOF.to_string()]);
+}
