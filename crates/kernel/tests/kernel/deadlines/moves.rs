@@ -1,6 +1,7 @@
 //! A move keeps the order of messages, results, proofs and timers.
 
 mod aborts;
+mod changing_trees;
 mod costs;
 
 use super::*;
