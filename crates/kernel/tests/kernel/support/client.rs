@@ -237,9 +237,13 @@ impl Client {
         create_query: impl FnOnce(ComponentId) -> Query,
     ) -> Report {
         let component = self.identify_owner(object);
-        match self.run_request(component.shard.0, ShardRequest::Inspect(create_query(component))) {
-            Response::Report(report) => *report,
-            response => panic!("expected a report, not {response:?}"),
+        let (mut shard, query) = (component.shard, create_query(component));
+        loop {
+            match self.run_request(shard.0, ShardRequest::Inspect(query.clone())) {
+                Response::Report(report) => return *report,
+                Response::Refused(RequestError::Moved { shard: host }) => shard = host,
+                response => panic!("expected a report, not {response:?}"),
+            }
         }
     }
 
