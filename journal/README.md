@@ -81,6 +81,7 @@ open bugs.
 - [A lifecycle run of 3.4 million trades](design/long-lifecycle-run.md)
 - [Replacing a lost shard](design/lost-shards.md)
 - [A shard keeps the modules of its latest exits](design/module-retention.md)
+- [Moving a live component: holds and routes](design/moves.md)
 - [Only marked entry points suspend](design/must-complete.md)
 - [Verifying which node answers](design/node-identity.md)
 - [A node's memory](design/node-memory.md)

@@ -379,7 +379,7 @@ impl Kernel {
                 let mut probe = state
                     .returned_probe
                     .take()
-                    .unwrap_or_else(|| WatchProbe::new(owner, flush.id, promise));
+                    .unwrap_or_else(|| WatchProbe::new(owner, self.shard, flush.id, promise));
                 probe.restart();
                 self.advance_probe(probe);
             }
@@ -411,7 +411,8 @@ impl Kernel {
 
     /// The component and the flush that `probe` belongs to, if that runs in this shard.
     fn find_probing_flush(&mut self, probe: &WatchProbe) -> Option<(HolderId, &mut Flush)> {
-        let component = self.find_local_component(probe.owner)?;
+        let component =
+            self.find_local_component(probe.owner).filter(|_| probe.host == self.shard)?;
         let flush = self.ordering.flushes.running.get_mut(&(component, probe.flush.kind))?;
         (flush.id == probe.flush).then_some((component, flush))
     }

@@ -54,6 +54,8 @@ enum Leg {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct WatchProbe {
     pub(super) owner: Sender,
+    /// The shard that runs the flush.
+    pub(super) host: ShardId,
     pub(super) flush: FlushId,
     /// The promise that the owner awaits.
     pub(super) awaited: PromiseId,
@@ -70,11 +72,17 @@ pub struct WatchProbe {
 }
 
 impl WatchProbe {
-    pub(super) fn new(owner: Sender, flush: FlushId, awaited: PromiseId) -> Box<Self> {
+    pub(super) fn new(
+        owner: Sender,
+        host: ShardId,
+        flush: FlushId,
+        awaited: PromiseId,
+    ) -> Box<Self> {
         let (passed_shards, hop_count, newest_promises) = Default::default();
         let (leg, current) = (Leg::Record, awaited);
         Box::new(Self {
             owner,
+            host,
             flush,
             awaited,
             leg,
@@ -90,7 +98,7 @@ impl WatchProbe {
         match self.leg {
             Leg::Record | Leg::Return(_) => self.current.shard,
             Leg::Holder(trip) => trip.shard,
-            Leg::Answer(_) => self.owner.shard,
+            Leg::Answer(_) => self.host,
         }
     }
 
