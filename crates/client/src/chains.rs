@@ -83,6 +83,11 @@ impl Chains {
         Some((chains.start, chains.sent.clone()))
     }
 
+    pub fn has_unread_refusal(&self, target: LocalName) -> bool {
+        let statuses = self.targets.get(&get_order_group(target)).map(|chains| [&chains.sent, &chains.unsent]);
+        statuses.into_iter().flatten().any(|status| status.is_refused.load(SeqCst) && !status.is_read.load(SeqCst))
+    }
+
     pub fn add_unsent_message(&mut self, target: LocalName) -> Arc<ChainStatus> {
         let status = &mut self.get_target(target).unsent;
         if !is_open(status) {

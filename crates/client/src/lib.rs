@@ -23,6 +23,7 @@ mod discovery;
 mod dispatch;
 mod driver;
 mod error;
+mod followed_root;
 mod grpc;
 mod hosts;
 mod maintenance;
@@ -46,6 +47,7 @@ pub use client::{
 };
 pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
+pub use followed_root::FollowedRoot;
 pub use operator::{
     ClusterSurvey, Deployment, DeploymentIdentity, DeploymentOutcome, EncodedArguments, Operator,
     Placement, SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments, TokenSummary,

@@ -2,7 +2,7 @@
 
 use std::{
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, Weak},
     task::{Context, Poll, ready},
 };
 
@@ -15,6 +15,7 @@ use vatwork_types::{
 
 use crate::{
     Error, Reference, Result, Session,
+    followed_root::Follower,
     reply::{Reply, ReplySender},
 };
 
@@ -64,6 +65,10 @@ impl<R> Pending<R> {
 
     pub(crate) fn with_kernel_sequence(self, kernel_sequence: Option<u64>) -> Self {
         Self { kernel_sequence, ..self }
+    }
+
+    pub(crate) fn set_follower(&self, follower: Weak<Follower>) {
+        self.reply.set_follower(follower);
     }
 
     pub(crate) fn get_kernel_sequence(&self) -> Option<u64> {

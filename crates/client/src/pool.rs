@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use vatwork_types::{ComponentId, ShardId, session::Capability};
 
-use crate::{Client, Reference, Result, Session, SessionOptions};
+use crate::{Client, FollowedRoot, Reference, Result, Session, SessionOptions, followed_root::RootSource};
 
 /// Opens sessions and imports roots on first use, and keeps them.
 #[derive(Clone)]
@@ -16,6 +16,8 @@ struct PoolState {
     client: Client,
     options: SessionOptions,
     shards: Cache<ShardId, Arc<ShardEntry>>,
+    /// Each component's host at its first use. Another session would have another order and other references.
+    root_shards: Cache<ComponentId, ShardId>,
 }
 
 struct ShardEntry {
@@ -30,7 +32,7 @@ impl SessionPool {
 
     /// `options.shard` is ignored.
     pub fn with_options(client: &Client, options: SessionOptions) -> Self {
-        Self(Arc::new(PoolState { client: client.clone(), options, shards: Cache::new() }))
+        Self(Arc::new(PoolState { client: client.clone(), options, shards: Cache::new(), root_shards: Cache::new() }))
     }
 
     pub fn get_client(&self) -> &Client {
@@ -50,9 +52,17 @@ impl SessionPool {
         self.0.shards.get_or_create(shard, open_session).await
     }
 
-    /// Requires an operator token.
+    async fn get_root_shard(&self, component: ComponentId) -> Result<ShardId> {
+        // The next process with this key must find the same session.
+        if self.0.options.key.is_some() {
+            return Ok(component.shard);
+        }
+        self.0.root_shards.get_or_create(component, self.0.client.find_host(component)).await
+    }
+
+    /// Requires an operator token. The session stays the same if the component moves; see [`Self::follow_root`].
     pub async fn get_root(&self, component: ComponentId) -> Result<Reference> {
-        let entry = self.get_shard_entry(component.shard).await?;
+        let entry = self.get_shard_entry(self.get_root_shard(component).await?).await?;
         entry
             .roots
             .get_or_create(component, entry.session.import(Capability::Root(component)))
@@ -62,10 +72,22 @@ impl SessionPool {
     /// Resolves `name` on each use, so keep the result.
     pub async fn get_named_root(&self, name: &str) -> Result<Reference> {
         let component = self.0.client.resolve_name(name).await?;
-        self.get_session(component.shard).await?.import_name(name).await
+        self.get_session(self.get_root_shard(component).await?).await?.import_name(name).await
     }
 
-    /// Requires an operator token.
+    /// Like [`Self::get_root`], but the result changes its session when the component moves. Keep it.
+    pub async fn follow_root(&self, component: ComponentId) -> Result<FollowedRoot> {
+        let host = self.0.client.find_host(component).await?;
+        FollowedRoot::new(self, RootSource::Component(component), host).await
+    }
+
+    /// Like [`Self::follow_root`], for the component that has `name` now.
+    pub async fn follow_named_root(&self, name: &str) -> Result<FollowedRoot> {
+        let host = self.0.client.find_host(self.0.client.resolve_name(name).await?).await?;
+        FollowedRoot::new(self, RootSource::Name(name.to_owned()), host).await
+    }
+
+    /// Requires an operator token. The session is in the shard of the component's ID.
     pub async fn get_admin(&self, component: ComponentId) -> Result<Reference> {
         self.get_session(component.shard).await?.import(Capability::Admin(component)).await
     }

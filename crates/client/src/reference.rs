@@ -4,7 +4,7 @@ use std::{
     cell::RefCell,
     fmt,
     hash::{Hash, Hasher},
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 
 use rustc_hash::FxHashSet;
@@ -23,7 +23,8 @@ use vatwork_types::{
 use crate::{
     Error, Pending, Result, Session,
     error::RESULT_ERROR_PREFIX,
-    pending::{decode_done, decode_result},
+    followed_root::Follower,
+    pending::{Decoder, decode_done, decode_result},
 };
 
 /// An object, promise, component name or termination proof that one session holds. It can be a
@@ -34,6 +35,8 @@ pub struct Reference(Arc<CountedName>);
 struct CountedName {
     session: Session,
     name: LocalName,
+    /// Is told when a message through this reference goes to another shard.
+    follower: Option<Weak<Follower>>,
 }
 
 impl Drop for CountedName {
@@ -44,8 +47,16 @@ impl Drop for CountedName {
 
 impl Reference {
     pub(crate) fn new(session: &Session, name: LocalName) -> Self {
+        Self::from_parts(session, name, None)
+    }
+
+    pub(crate) fn with_follower(&self, follower: Weak<Follower>) -> Self {
+        Self::from_parts(&self.0.session, self.0.name, Some(follower))
+    }
+
+    fn from_parts(session: &Session, name: LocalName, follower: Option<Weak<Follower>>) -> Self {
         session.0.names.add_reference(name);
-        Self(Arc::new(CountedName { session: session.clone(), name }))
+        Self(Arc::new(CountedName { session: session.clone(), name, follower }))
     }
 
     /// The raw name. Under automatic cleanup it is valid only while a `Reference` to it exists.
@@ -84,7 +95,8 @@ impl Reference {
         let (target, method) = (self.0.name, method.to_owned());
         match arguments {
             Ok(arguments) => {
-                self.submit_command(Ok(Command::Call { target, method, arguments, names_promise }))
+                let command = Command::Call { target, method, arguments, names_promise };
+ self.submit_message(RequestOptions::default(), command, decode_result)
             }
             Err(error) => self.0.session.refuse_message(target, error, decode_result),
         }
@@ -94,11 +106,26 @@ impl Reference {
     pub fn send(&self, method: &str, arguments: &impl Serialize) -> Pending<()> {
         let (target, method) = (self.0.name, method.to_owned());
         let command = match self.0.session.encode_value(arguments) {
-            Ok(arguments) => Ok(Command::Send { target, method, arguments }),
+            Ok(arguments) => Command::Send { target, method, arguments },
             Err(error) => return self.0.session.refuse_message(target, error, decode_done),
         };
         let options = RequestOptions { needs_receipt: true, ..RequestOptions::default() };
-        self.0.session.enqueue_command(options, None, command, decode_done)
+        self.submit_message(options, command, decode_done)
+    }
+
+    fn submit_message<R>(&self, options: RequestOptions, command: Command, decoder: Decoder<R>) -> Pending<R> {
+        let options = RequestOptions { follows_moves: self.0.follower.is_some(), ..options };
+        let pending = self.0.session.enqueue_command(options, None, Ok(command), decoder);
+        self.0.follower.iter().for_each(|follower| pending.set_follower(follower.clone()));
+        pending
+    }
+
+    /// The result is ready once the session's earlier messages to this object's owner have been delivered.
+    pub(crate) fn submit_barrier(&self) -> Pending<()> {
+        let (target, method, arguments) = (self.0.name, String::new(), Value::null());
+        let options = RequestOptions { is_barrier: true, ..RequestOptions::default() };
+        let command = Command::Call { target, method, arguments, names_promise: false };
+        self.0.session.enqueue_command(options, None, Ok(command), decode_done)
     }
 
     /// Waits for this promise to settle.

@@ -2,16 +2,16 @@
 
 use std::{
     future::poll_fn,
-    sync::Arc,
+    sync::{Arc, Weak},
     task::{Context, Poll, Waker},
 };
 
 use parking_lot::Mutex;
 use vatwork_abi::LocalName;
-use vatwork_types::request::Response;
+use vatwork_types::{ShardId, request::Response};
 
 use crate::{
-    Error, Result, chains::ChainStatus, name_table::NameTable, unread_refusals::UnreadRefusals,
+    Error, Result, chains::ChainStatus, followed_root::Follower, name_table::NameTable, unread_refusals::UnreadRefusals,
 };
 
 #[derive(Default)]
@@ -35,6 +35,7 @@ struct ReplyState {
     unread_refusals: Option<Arc<UnreadRefusals>>,
     /// Of a message in a chain, until it is saved.
     chain: Option<Arc<ChainStatus>>,
+    follower: Option<Weak<Follower>>,
 }
 
 impl ReplyState {
@@ -73,6 +74,11 @@ impl Reply {
     ) -> Arc<Self> {
         let state = ReplyState { unread_refusals, chain, ..ReplyState::default() };
         Arc::new(Self { state: Mutex::new(state), cleanup })
+    }
+
+    /// `follower` learns the host that the ack names, unless that has already arrived.
+    pub fn set_follower(&self, follower: Weak<Follower>) {
+        self.state.lock().follower = Some(follower);
     }
 
     pub fn is_acknowledged(&self) -> bool {
@@ -137,9 +143,12 @@ impl ReplySender {
         Self(Some(reply.clone()))
     }
 
-    pub fn send_ack(&self, promise: Option<LocalName>) {
+    pub fn send_ack(&self, promise: Option<LocalName>, host: Option<ShardId>) {
         let Some(reply) = &self.0 else { return };
         reply.update_state(|state| {
+            if let Some((follower, host)) = state.follower.take().zip(host) {
+                Follower::handle_remote_host(&follower, host);
+            }
             state.is_acknowledged = true;
             state.promise = state.promise.or(promise);
         });

@@ -401,13 +401,15 @@ impl Session {
         command: Result<Command>,
         decoder: Decoder<R>,
     ) -> Pending<R> {
-        let target = command.as_ref().ok().and_then(Command::get_target);
+        // A barrier is no message of the application, so it has no window, and its refusal stops nothing.
+        let target = command.as_ref().ok().and_then(Command::get_target).filter(|_| !options.is_barrier);
         let chained_target = target.filter(|_| key.is_none() && !self.0.windows.sheds_load());
         let is_message = target.is_some() || command.is_err();
         let unread_refusals = is_message.then(|| self.0.unread_refusals.clone());
         let admit_command = |command| {
             let command = check_command(key.as_deref(), command)?;
-            Ok((self.acquire_permit(&command)?, command))
+            let permit = if options.is_barrier { None } else { self.acquire_permit(&command)? };
+ Ok((permit, command))
         };
         let (permit, command) = match command.and_then(admit_command) {
             Ok(admission) => admission,
@@ -457,6 +459,11 @@ impl Session {
         Pending::new(self, reply, decoder)
             .with_identity(Some(self.0.numbering.to_application_sequence(sequence)), trace)
             .with_kernel_sequence(Some(sequence))
+    }
+
+    /// Whether a new message to `target` would fail with `PredecessorRefused`.
+    pub(crate) fn has_unread_refusal(&self, target: LocalName) -> bool {
+        self.0.chains.lock().has_unread_refusal(target)
     }
 
     /// Fails a message to `target` whose arguments do not encode.

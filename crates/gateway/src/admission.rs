@@ -129,8 +129,8 @@ pub(crate) fn admit_request(
             | ShardRequest::OpenSession { .. }
             | ShardRequest::GetGeneration(_),
         ) => {}
-        RequestBody::Shard(_, ShardRequest::Inspect(Query::KeyStatus { .. }))
-            if origin == Origin::Gateway => {}
+        RequestBody::Shard(_, ShardRequest::Inspect(query))
+            if query.is_key_lookup() && origin == Origin::Gateway => {}
         RequestBody::Control(
             ControlRequest::ResolveName { name }
             | ControlRequest::GetNameHistory { name }

@@ -211,6 +211,8 @@ pub enum ResolverRole {
     ForwardedCallWithoutEffects,
     DurableCallWithoutEffects,
     DurableForwardedCallWithoutEffects,
+    /// Of a session's message that runs no method. It is fulfilled when it reaches the head of its lane.
+    Barrier,
 }
 
 impl Resolver {

@@ -102,9 +102,25 @@ pub enum Query {
         components: Vec<ComponentId>,
         filter: ComponentFilter,
     },
+    /// The shard of the session through which the caller has sent `key`, outside any namespace, to `component` or to an
+    /// earlier component of its name. Nodes ask this for any token.
+    KeyShard {
+        component: ComponentId,
+        key: String,
+    },
+    /// Whether the caller's sessionless session with `session_key` dates from release 0.3, so that `KeyShard` may lack
+    /// its keys. Nodes ask this for any token.
+    HasUnclaimedKeys {
+        session_key: String,
+    },
 }
 
 impl Query {
+    /// Whether it concerns only the caller's own idempotency keys.
+    pub fn is_key_lookup(&self) -> bool {
+        matches!(self, Self::KeyStatus { .. } | Self::KeyShard { .. } | Self::HasUnclaimedKeys { .. })
+    }
+
     /// The component whose host must answer.
     pub fn get_component(&self) -> Option<ComponentId> {
         match self {
@@ -114,6 +130,7 @@ impl Query {
             | Self::DeadLetter { component, .. }
             | Self::DecidedPromises { component, .. }
             | Self::Watchers { component, .. }
+            | Self::KeyShard { component, .. }
             | Self::UsedKeys { component, .. } => Some(*component),
             Self::Statistics
             | Self::Components { .. }
@@ -122,6 +139,7 @@ impl Query {
             | Self::Trace { .. }
             | Self::Sessions { .. }
             | Self::KeyStatus { .. }
+            | Self::HasUnclaimedKeys { .. }
             | Self::IsAllocated { .. }
             | Self::ComponentSearch { .. }
             | Self::TargetStates { .. }
@@ -171,6 +189,8 @@ pub enum Report {
     TargetStates(Vec<Lookup<TargetState>>),
     HomeSearch(ComponentPage),
     Summaries(Vec<Lookup<ComponentSummary>>),
+    KeyShard(Option<ShardId>),
+    HasUnclaimedKeys(bool),
 }
 
 pub const MAX_TARGET_QUERY_LENGTH: usize = 128;

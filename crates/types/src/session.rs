@@ -73,8 +73,8 @@ pub struct RequestOptions {
     /// A `Send` to another shard returns `Accepted`, then `Settled` once that shard has saved it.
     /// One to a promise also settles if that is unsettled. `is_sequential` implies this.
     pub needs_receipt: bool,
-    /// The target is the cached binding of a name. If it has terminated or is lost, the name may
-    /// have moved, so a new message is refused as `NotFound`. Only the gateway sets this.
+    /// The target is the cached binding of a name. Unless it is running in the session's shard, the name may
+    /// have another component, so a new message is refused as `NotFound`. Only the gateway sets this.
     pub is_target_cached: bool,
     /// If the session has ended, a key that it still stores is answered all the same. An HTTP caller
     /// may have no session key with which to continue it. `Close` also frees the results of
@@ -111,6 +111,12 @@ pub struct RequestOptions {
     pub has_automatic_cleanup: bool,
     /// A message to a component is recorded in the audit log. Only the gateway sets this.
     pub is_audited: bool,
+    /// The client will change to a session in the target's host if that moves, so this message is no reason to keep
+    /// the target in the session's shard.
+    pub follows_moves: bool,
+    /// A `Call` to an object runs no method. It returns `null` once the session's earlier messages to that component
+    /// have been delivered.
+    pub is_barrier: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

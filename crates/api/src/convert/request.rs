@@ -127,6 +127,8 @@ fn encode_session_request(
             })
         }),
         chain_start: options.chain_start,
+        follows_moves: options.follows_moves,
+        is_barrier: options.is_barrier,
         target_overload: 0,
     })
 }

@@ -94,6 +94,8 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             submission_time_us: request.submission_time_us,
             predecessor: request.predecessor,
             key_deadline: request.key_deadline,
+            follows_moves: request.follows_moves,
+            is_barrier: request.is_barrier,
             keeps_shared_names: request.keeps_shared_names,
         };
         let key_check = request.key_check.map(|check| {

@@ -8,12 +8,12 @@ use rand::{Rng, seq::IndexedRandom};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use vatwork_checker::{Actor, Event};
-use vatwork_client::{Error, Reference};
+use vatwork_client::{Error, SessionPool};
 use vatwork_types::{ShardId, session::Capability};
 
 use super::{Shape, audit::to_asset_amounts, deployment::Deployment, shape::AccountSampler};
 use crate::workload::{
-    Completion, Context, Partition, Random, SessionPlacement, Worker, map_concurrently,
+    Completion, Context, Partition, Random, Root, SessionPlacement, Worker, map_concurrently,
     payload::create_sized_payload,
 };
 
@@ -64,8 +64,8 @@ pub struct TradeWorker {
     shape: Shape,
     accounts: AccountSampler,
     partition: Partition,
-    /// For each hub, its shard, and its root in each of its sessions.
-    hubs: Vec<(ShardId, Vec<Reference>)>,
+    /// For each hub, the shard in its ID, and its root in each of its pools. No two roots share a session.
+    hubs: Vec<(ShardId, Vec<(Root, SessionPool)>)>,
     expected_changes: Rc<RefCell<FxHashMap<Actor, ExpectedChange>>>,
 }
 
@@ -74,11 +74,15 @@ impl TradeWorker {
         let Deployment { options, shape, .. } = *deployment;
         let hubs = map_concurrently(deployment.get_hubs(), async |hub| {
             let roots = map_concurrently(0..shape.sessions_per_hub, async |_| {
-                let shard = match context.options.sessions {
-                    SessionPlacement::TargetShard => hub.shard,
-                    SessionPlacement::AnyShard => context.client.get_topology().choose_shard()?,
+                let pool = SessionPool::with_options(&context.client, context.get_session_options());
+                let root = match context.options.sessions {
+                    SessionPlacement::TargetShard => Root::follow_component(&pool, *hub).await?,
+                    SessionPlacement::AnyShard => {
+                        let session = pool.get_session(context.client.get_topology().choose_shard()?).await?;
+                        Root::Fixed(session.import(Capability::Root(*hub)).await?)
+                    }
                 };
-                Ok(context.open_session(shard).await?.import(Capability::Root(*hub)).await?)
+                Ok((root, pool))
             });
             Ok((hub.shard, roots.await?))
         })
@@ -130,12 +134,13 @@ impl Worker for TradeWorker {
         let terms = self.draw_terms(random);
         let (legs, Terms { trade_id, is_confirmed, .. }) = (terms.to_legs(), &terms);
         let (trade_id, is_confirmed) = (*trade_id, *is_confirmed);
-        let root = roots.choose(random).expect("sessions_per_hub is at least 1");
+        let root = roots.choose(random).expect("sessions_per_hub is at least 1").0.clone();
         let (deadline, start_us) = (self.deadline, self.context.clock.get_time_us());
-        let reply = root.call::<bool>("start_trade", &TradeArguments { buyer, seller, terms });
+        let arguments = TradeArguments { buyer, seller, terms };
 
         let (context, expected_changes) = (self.context.clone(), self.expected_changes.clone());
         async move {
+            let reply = root.submit(|root| root.call::<bool>("start_trade", &arguments)).await;
             let is_settled = match reply.await {
                 Err(Error::Overloaded { retry_after, .. }) => {
                     return Ok(Completion::Refused { retry_after });
@@ -167,7 +172,7 @@ impl Worker for TradeWorker {
             change.to_events(account).for_each(|event| self.context.recorder.record(event));
         }
         let roots = self.hubs.iter().flat_map(|(_, roots)| roots);
-        map_concurrently(roots, async |root| Ok(root.get_session().close().await?)).await?;
+        map_concurrently(roots, async |(_, pool)| Ok(pool.close_sessions().await?)).await?;
         Ok(())
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, rc::Rc};
 use anyhow::{Result, ensure};
 use rustc_hash::FxHashMap;
 use settlement::MemberId;
-use vatwork_client::{Reference, Session, SessionPool};
+use vatwork_client::{Session, SessionPool};
 use vatwork_types::{ComponentId, session::Capability};
 
 use super::{
@@ -14,29 +14,29 @@ use super::{
     layout::{HUB, Layout},
     single_call::CallStream,
 };
-use crate::workload::{Context, map_concurrently, polling::run_concurrently};
+use crate::workload::{Context, Root, map_concurrently, polling::run_concurrently};
 
 /// Each firm has its own imports in flight as well.
 const CONNECTION_CONCURRENCY: usize = 16;
 
 enum Sessions {
-    /// A session in each target's shard.
+    /// A session in each target's host.
     Pool(SessionPool),
     Single(Session),
 }
 
 impl Sessions {
-    async fn import_root(&self, component: ComponentId) -> Result<Reference> {
+    async fn import_root(&self, component: ComponentId) -> Result<Root> {
         Ok(match self {
-            Self::Pool(pool) => pool.get_root(component).await?,
-            Self::Single(session) => session.import(Capability::Root(component)).await?,
+            Self::Pool(pool) => Root::follow_component(pool, component).await?,
+            Self::Single(session) => Root::Fixed(session.import(Capability::Root(component)).await?),
         })
     }
 }
 
 struct Firm {
     sessions: Sessions,
-    streams: FxHashMap<MemberId, Rc<CallStream>>,
+    streams: FxHashMap<MemberId, (Root, Rc<CallStream>)>,
 }
 
 /// Assigns the accounts to the firms round-robin, within each of `group_count` groups of both.
@@ -101,7 +101,7 @@ impl Firms {
             let sender = context.allocate_session_actor();
             let streams = map_concurrently(targets.collect::<BTreeSet<_>>(), async |target| {
                 let root = sessions.import_root(deployment.components[target as usize]).await?;
-                Ok((target, CallStream::new(context, sender, target, root)))
+                Ok((target, (root, CallStream::new(context, sender, target))))
             });
             let streams = streams.await?.into_iter().collect();
             Ok((index, Firm { sessions, streams }))
@@ -112,14 +112,14 @@ impl Firms {
     }
 
     /// `target` is the hub, `account` or a contract that it has approved.
-    pub fn get_stream(&self, account: MemberId, target: MemberId) -> &Rc<CallStream> {
+    pub fn get_stream(&self, account: MemberId, target: MemberId) -> &(Root, Rc<CallStream>) {
         &self.firms[self.assignment.get_firm_index(account)].streams[&target]
     }
 
     /// Call once, after the last reply.
     pub async fn close(self) -> Result<()> {
         let closures = map_concurrently(self.firms, async |Firm { sessions, streams }| {
-            streams.values().for_each(|stream| stream.record_sent_count());
+            streams.values().for_each(|(_, stream)| stream.record_sent_count());
             match sessions {
                 Sessions::Pool(pool) => Ok(pool.close_sessions().await?),
                 Sessions::Single(session) => Ok(session.close().await?),

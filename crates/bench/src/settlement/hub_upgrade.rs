@@ -88,7 +88,7 @@ pub async fn wait_for_cleanup(controller: &Controller) -> Result<u64> {
 async fn request_upgrade(controller: &Controller) -> Result<(UpgradeReport, u64)> {
     let Controller { context, operator, components, layout, .. } = controller;
     let sender = context.allocate_session_actor();
-    let stream = CallStream::new(context, sender, HUB, controller.get_root(HUB).await?);
+    let (stream, root) = (CallStream::new(context, sender, HUB), controller.get_root(HUB).await?);
     let (hub, options) = (components[HUB as usize], UpgradeOptions::default());
     let upgrade = async {
         let module = context.upload_module("settlement_hub_v2").await?;
@@ -101,11 +101,11 @@ async fn request_upgrade(controller: &Controller) -> Result<(UpgradeReport, u64)
     let report = loop {
         tokio::select! {
             report = &mut upgrade => break report?,
-            _ = interval.tick() => probes.push(stream.start_call(layout.accounts.start, "")),
+            _ = interval.tick() => probes.push(stream.start_call(&root, layout.accounts.start, "")),
         }
     };
     let committed_us = context.add_marker("hub upgraded");
-    probes.push(stream.start_call(layout.accounts.start, ""));
+    probes.push(stream.start_call(&root, layout.accounts.start, ""));
     probes.try_collect::<Vec<_>>().await?;
     stream.record_sent_count();
     Ok((report, committed_us))

@@ -97,7 +97,7 @@ async fn terminate_during_trades(controller: &Controller, contract: MemberId) ->
             [index, index + 1].map(|index| layout.get_market_member(contract, Role::Escrow, index));
         let parties = Parties { buyer, seller, contract };
         trades
-            .push(trader.start_trade(layout, parties, &root, &mut random).record_outcome(context));
+            .push(trader.create_trade(layout, parties, &mut random).submit(&root).record_outcome(context));
     }
     record_termination_request(controller, contract);
     let arguments = json!({"contract": contract, "reason": "terminated by the benchmark"});

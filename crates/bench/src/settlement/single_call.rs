@@ -15,15 +15,14 @@ use vatwork_client::{Error, Reference};
 use super::layout::HUB;
 use crate::workload::{Context, Recorder, clock::Clock};
 
-/// The numbered calls from one session to one component.
+/// The numbered calls from one session, or through one followed root, to one component.
 pub struct CallStream {
     recorder: Recorder,
     clock: Clock,
     sender: Actor,
     target: MemberId,
-    pub root: Reference,
     submitted_count: Cell<u32>,
-    /// A session admits commands in order, so a reply acknowledges every earlier call too.
+    /// Commands are admitted in order, so a reply acknowledges every earlier call too.
     acknowledged_count: Cell<u32>,
 }
 
@@ -40,13 +39,12 @@ struct CallResult {
 }
 
 impl CallStream {
-    pub fn new(context: &Context, sender: Actor, target: MemberId, root: Reference) -> Rc<Self> {
+    pub fn new(context: &Context, sender: Actor, target: MemberId) -> Rc<Self> {
         Rc::new(Self {
             recorder: context.recorder.clone(),
             clock: context.clock,
             sender,
             target,
-            root,
             submitted_count: Cell::new(0),
             acknowledged_count: Cell::new(0),
         })
@@ -56,13 +54,14 @@ impl CallStream {
     /// retry hint if the call is refused, which needs a session that sheds load.
     pub fn start_call(
         self: &Rc<Self>,
+        root: &Reference,
         account: MemberId,
         memo: &str,
     ) -> impl Future<Output = Result<Option<Duration>>> + use<> {
         let is_hub = self.target == HUB;
         let method = if is_hub { "get_member_status" } else { "get_statement" };
         let reply =
-            self.root.call(method, &CallArguments { member: is_hub.then_some(account), memo });
+            root.call(method, &CallArguments { member: is_hub.then_some(account), memo });
         // A call that the client refuses at once is no part of the stream.
         let is_submitted = reply.get_sequence().is_some();
         self.submitted_count.update(|count| count + u32::from(is_submitted));

@@ -43,12 +43,21 @@ pub struct Trader {
     trade_count: u32,
 }
 
-pub struct PendingTrade {
+pub struct NewTrade {
     actor: Actor,
     id: u64,
     contract: MemberId,
     trade: Trade,
+}
+
+pub struct PendingTrade {
+    request: NewTrade,
     reply: Pending<()>,
+}
+
+#[derive(Serialize)]
+struct TradeArguments<'a> {
+    trade: &'a Trade,
 }
 
 impl Trader {
@@ -56,18 +65,12 @@ impl Trader {
         Self { actor: context.allocate_session_actor(), trade_count: 0 }
     }
 
-    pub fn start_trade(
+    pub fn create_trade(
         &mut self,
         layout: &Layout,
         Parties { buyer, seller, contract }: Parties,
-        contract_root: &Reference,
         random: &mut Random,
-    ) -> PendingTrade {
-        #[derive(Serialize)]
-        struct TradeArguments<'a> {
-            trade: &'a Trade,
-        }
-
+    ) -> NewTrade {
         self.trade_count += 1;
         let id = u64::from(self.actor) << 32 | u64::from(self.trade_count);
         let is_refunded = random.random_bool(REFUND_FRACTION);
@@ -80,15 +83,21 @@ impl Trader {
             // A terminated contract reports no outcome, so the escrows report its trades' legs.
             audit_id: layout.terminated_contracts.contains(&contract).then_some(id),
         };
-        let reply = contract_root.call("settle_trade", &TradeArguments { trade: &trade });
-        PendingTrade { actor: self.actor, id, contract, trade, reply }
+        NewTrade { actor: self.actor, id, contract, trade }
+    }
+}
+
+impl NewTrade {
+    pub fn submit(self, contract_root: &Reference) -> PendingTrade {
+        let reply = contract_root.call("settle_trade", &TradeArguments { trade: &self.trade });
+        PendingTrade { request: self, reply }
     }
 }
 
 impl PendingTrade {
     /// Waits for the outcome and records it. Fails if the trade's terms rule that outcome out.
     pub async fn record_outcome(self, context: &Context) -> Result<TradeOutcome> {
-        let Self { actor, id, contract, trade, reply } = self;
+        let Self { request: NewTrade { actor, id, contract, trade }, reply } = self;
         let is_affordable = trade.price != UNAFFORDABLE_PRICE;
         let outcome = match reply.await {
             Ok(()) if is_affordable => TradeOutcome::Settled,

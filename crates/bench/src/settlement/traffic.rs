@@ -1,13 +1,13 @@
 //! The load. Of all messages, 10% are single calls to the hub, 45% are single calls to escrows and
 //! 45% belong to trades.
 
-use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
+use std::{cell::{Cell, RefCell}, collections::BTreeSet, rc::Rc};
 
 use anyhow::Result;
 use futures::future::Either;
 use rand::Rng;
 use settlement::{MemberId, hub::Role};
-use vatwork_types::ComponentId;
+use vatwork_types::{ComponentId, ShardId};
 
 use super::{
     deployment::Deployment,
@@ -19,7 +19,7 @@ use super::{
     },
 };
 use crate::workload::{
-    Completion, Context, KeySampler, Partition, Random, Worker, payload::create_payload,
+    Completion, Context, KeySampler, Partition, Random, Root, Worker, payload::create_payload,
 };
 
 pub const CLASS_NAMES: [&str; 4] =
@@ -45,6 +45,8 @@ pub struct TrafficWorker {
     cross_market: f64,
     /// Indexed by `MemberId`.
     components: Vec<ComponentId>,
+    /// Where each was at its last single call, as far as this worker knows.
+    hosts: Rc<[Cell<ShardId>]>,
     account_sampler: KeySampler,
     /// Chooses among the accounts of one market.
     counterparty_sampler: KeySampler,
@@ -64,6 +66,7 @@ impl TrafficWorker {
         let shards = deployment.components.iter().map(|component| component.shard);
         let weights = compute_target_weights(&layout, &account_sampler, cross_market);
         Ok(Self {
+            hosts: shards.clone().map(Cell::new).collect(),
             partition: context.create_partition(shards.zip(weights)),
             context: Rc::new(context.clone()),
             components: deployment.components.clone(),
@@ -84,10 +87,16 @@ impl TrafficWorker {
         random: &mut Random,
     ) -> impl Future<Output = Result<Completion>> + use<> {
         let class = self.classify_target(target);
-        let reply =
-            self.firms.get_stream(account, target).start_call(account, &create_payload(random));
+        let ((root, stream), memo) = (self.firms.get_stream(account, target).clone(), create_payload(random));
+        let hosts = self.hosts.clone();
         async move {
-            Ok(match reply.await? {
+            let reply = root.submit(|reference| {
+                if let Root::Followed(_) = root {
+                    hosts[target as usize].set(reference.get_session().get_id().shard);
+                }
+                stream.start_call(reference, account, &memo)
+            });
+            Ok(match reply.await.await? {
                 Some(retry_after) => Completion::Refused { retry_after },
                 None => Completion::Answered { class, message_count: 1 },
             })
@@ -101,7 +110,7 @@ impl TrafficWorker {
         }
         let topology = self.context.client.get_topology();
         let find_leader =
-            |member: MemberId| topology.shards.get(&self.components[member as usize].shard)?.leader;
+            |member: MemberId| topology.shards.get(&self.hosts[member as usize].get())?.leader;
         match (find_leader(target), find_leader(HUB)) {
             (Some(leader), Some(hub_leader)) if leader == hub_leader => HUB_NODE_BYSTANDER_CLASS,
             _ => OTHER_NODE_BYSTANDER_CLASS,
@@ -114,11 +123,12 @@ impl TrafficWorker {
         parties: Parties,
         random: &mut Random,
     ) -> impl Future<Output = Result<Completion>> + use<> {
-        let contract_root = &self.firms.get_stream(account, parties.contract).root;
-        let trade = self.trader.start_trade(&self.layout, parties, contract_root, random);
+        let contract_root = self.firms.get_stream(account, parties.contract).0.clone();
+        let trade = self.trader.create_trade(&self.layout, parties, random);
         let context = self.context.clone();
         let terminated_contracts = self.terminated_contracts.clone();
         async move {
+            let trade = contract_root.submit(|root| trade.submit(root)).await;
             let message_count = match trade.record_outcome(&context).await? {
                 TradeOutcome::Settled => SETTLED_MESSAGE_COUNT,
                 TradeOutcome::Refunded => REFUNDED_MESSAGE_COUNT,

@@ -9,6 +9,7 @@ mod partition;
 pub mod payload;
 pub mod polling;
 pub mod recorder;
+mod root;
 
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ pub use crate::{
     report::timeline::{LatencySummary, Timeline},
     workload::{
         clock::Clock, context::Context, key_sampler::KeySampler, partition::Partition,
-        recorder::Recorder,
+        recorder::Recorder, root::Root,
     },
 };
 
@@ -109,7 +110,7 @@ pub trait Workload: Send + Sync + 'static {
 /// One thread's share of the load.
 #[expect(async_fn_in_trait, reason = "the futures stay on their own thread")]
 pub trait Worker: 'static {
-    /// Submits one operation before returning, so that call order is send order. The future checks
+    /// Starts one operation. The futures are first polled in this order, which is the send order. Each checks
     /// the answer and records events; its error is recorded as a wrong answer.
     fn start_operation(
         &mut self,

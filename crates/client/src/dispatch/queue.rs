@@ -366,8 +366,8 @@ impl RequestQueue {
             Response::Refused(
                 RequestError::Overloaded { .. } | RequestError::OutOfSequence { .. },
             ) => {}
-            Response::Accepted { promise, fingerprint, host: _ } => {
-                entry.reply.send_ack(promise);
+            Response::Accepted { promise, fingerprint, host } => {
+                entry.reply.send_ack(promise, host);
                 if is_current {
                     let entry = self.remove_entry(now, serial_number, statistics);
                     self.insert_accepted_entry(now, serial_number, entry, fingerprint);

@@ -1,20 +1,25 @@
 //! Requests to a named component's root, without a session.
 
+use std::time::Duration;
+
 use axum::{Json, http::StatusCode, response::IntoResponse};
 use serde_json::json;
-use vatwork_abi::Value;
+use vatwork_abi::{Outcome, Value};
 use vatwork_client::{Client, Error};
-use vatwork_types::{overload::Cause, request::RequestError, session::RequestOptions};
+use vatwork_types::{ShardId, overload::Cause, request::RequestError, session::RequestOptions};
 
 use super::{
+    keyed_sessions::KEY_RETENTION,
     message::{ApiResult, Head, JsonText, RequestTimes, build_invocation},
     submitted_command::SubmittedCommand,
-    targets::{KEY_RETENTION, Target, join_keyed_session},
+    targets::Target,
 };
 use crate::{http::ApiError, local_client::LocalClient};
 
 /// Estimated memory of a waiting request apart from its arguments.
 const REQUEST_OVERHEAD_BYTES: usize = 256;
+/// Of a caller's `Vatwork-First-Attempt`.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(600);
 const TARGET_FULL: RequestError = RequestError::from_overload(Cause::QueueBytes, 100);
 
 pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
@@ -34,39 +39,42 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
         client,
         is_one_way: IS_ONE_WAY,
         key: context.idempotency_key.clone(),
+        method,
+        arguments,
         size,
         times: context.times,
     };
     // The component whose ended session may have saved the command, and the error that says so.
     let mut unknown_outcome = None;
-    if let Some(target) = targets.find_cached_target(&name) {
-        invocation.check_key(&name, &target).await?;
-        let result = invocation.submit(&target, true, method.clone(), arguments.clone()).await;
-        if !result.as_ref().is_err_and(|failure| invocation.can_repeat_after(&failure.error)) {
-            return result?.render_result(client).await;
-        }
-        let error = result.err().map(|failure| failure.error).filter(Error::is_outcome_unknown);
-        unknown_outcome = error.map(|error| (target.component, error));
-        targets.evict_target(&name, &target);
-    }
-    let may_be_saved = unknown_outcome.is_some();
     let submission = async {
+        let mut cached_target = targets.find_cached_target(&name);
+        while let Some(target) = cached_target {
+            invocation.check_key(&name, &target).await?;
+            let error = match invocation.perform(&target, true).await {
+                Err(failure) if invocation.can_repeat_after(&failure.error) => failure.error,
+                result => return Ok(result?),
+            };
+            if error.is_outcome_unknown() {
+                unknown_outcome = Some((target.component, error.clone()));
+            }
+            cached_target = Box::pin(targets.replace_target(client, &name, &target, &error)).await?;
+        }
         let component = Box::pin(client.resolve_name(&name)).await?;
         let target = Box::pin(targets.get_or_open_target(client, &name, component)).await?;
         // The key makes a repetition safe only on the same component.
         if let Some((_, error)) =
-            unknown_outcome.filter(|(component, _)| *component != target.component)
+            unknown_outcome.as_ref().filter(|(component, _)| *component != target.component)
         {
-            return Err(error.into());
+            return Err(error.clone().into());
         }
         invocation.check_key(&name, &target).await?;
-        ApiResult::Ok(invocation.submit(&target, false, method, arguments).await?)
+        ApiResult::Ok(Box::pin(invocation.perform(&target, false)).await?)
     };
-    let submission = submission.await.map_err(|error| match may_be_saved {
-        true => error.with_unknown_outcome(true),
-        false => error,
-    });
-    submission?.render_result(client).await
+    let (command, outcome) = submission.await.map_err(|error| match unknown_outcome {
+        Some(_) => error.with_unknown_outcome(true),
+        None => error,
+    })?;
+    command.render_result(client, outcome).await
 }
 
 pub(super) async fn get_generation(Head(context, name): Head<String>) -> ApiResult {
@@ -99,6 +107,8 @@ struct Invocation<'a> {
     client: &'a Client,
     is_one_way: bool,
     key: Option<String>,
+    method: String,
+    arguments: Value,
     /// In bytes.
     size: u32,
     times: RequestTimes,
@@ -109,7 +119,7 @@ impl Invocation<'_> {
     /// key. Running it is wrong for the former, and the stored outcome is wrong for the latter.
     async fn check_key(&self, name: &str, target: &Target) -> ApiResult<()> {
         let Some(key) = &self.key else { return Ok(()) };
-        let Some(predecessor) = target.find_predecessor(self.client, key).await? else {
+        let Some((predecessor, _)) = target.keyed_sessions.find_predecessor(self.client, target.host, key).await? else {
             return Ok(());
         };
         let message = format!(
@@ -120,30 +130,60 @@ impl Invocation<'_> {
             .with_unknown_outcome(true))
     }
 
+    /// Submits the command in the target's host, or in the shard that stores its key, and waits for its outcome. Fails
+    /// if it was not saved.
+    async fn perform(
+        &self,
+        target: &Target,
+        mut is_target_cached: bool,
+    ) -> Result<(SubmittedCommand, Result<Outcome, Error>), SubmissionFailure> {
+        let mut shard = target.host;
+        if let Some(key) = &self.key
+            && target.keyed_sessions.is_unclaimed_key(self.client, shard, key, self.times.get_age()).await?
+        {
+            if is_target_cached {
+                Box::pin(target.verify_binding(self.client)).await?;
+            }
+            (shard, is_target_cached) = (target.component.shard, false);
+        }
+        loop {
+            shard = match self.submit(target, shard, is_target_cached).await {
+                Err(SubmissionFailure { error: Error::Refused(RequestError::Moved { shard }), .. }) => shard,
+                Err(failure) => return Err(failure),
+                Ok(mut command) => match command.wait_for_outcome().await {
+                    Err(Error::Refused(RequestError::Moved { shard })) => shard,
+                    outcome => return Ok((command, outcome)),
+                },
+            };
+            // The host has checked the target before the key.
+            is_target_cached = false;
+        }
+    }
+
     /// Returns once the command is saved.
     async fn submit(
         &self,
         target: &Target,
+        shard: ShardId,
         is_target_cached: bool,
-        method: String,
-        arguments: Value,
     ) -> Result<SubmittedCommand, SubmissionFailure> {
-        let root = match self.key {
-            Some(_) => target.get_keyed_root(self.client).await?,
-            None => &target.root,
+        let root = &match self.key {
+            Some(_) => target.keyed_sessions.get_root(self.client, shard).await?,
+            None => target.root.clone(),
         };
         let permit = target
             .unsaved_bytes
             .clone()
             .try_acquire_many_owned(self.size)
             .or(Err(Error::from(TARGET_FULL)))?;
-        let command = build_invocation(self.is_one_way, root.get_name(), method, arguments);
+        let command = build_invocation(self.is_one_way, root.get_name(), self.method.clone(), self.arguments.clone());
         let options = RequestOptions {
             is_sequential: true,
             is_target_cached,
+            follows_moves: true,
             key_deadline: root.get_session().get_key_deadline(),
             request_age_us: self.times.get_age().as_micros() as u64,
-            submission_time_us: self.times.get_submission_time_us(),
+            submission_time_us: self.get_submission_time_us(),
             ..RequestOptions::default()
         };
         let pending =
@@ -151,6 +191,13 @@ impl Invocation<'_> {
         let mut command = SubmittedCommand::new(root, self.key.is_some(), pending, Some(permit));
         let result = command.wait_for_ack().await;
         result.map(|()| command).map_err(|error| SubmissionFailure { error, is_submitted: true })
+    }
+
+    /// The arrival, but no later than a retention after the first attempt. So a host that may have forgotten that attempt
+    /// refuses the request, even if its own session has never had the key.
+    fn get_submission_time_us(&self) -> u64 {
+        let excess_age = self.times.get_age().saturating_sub(KEY_RETENTION - MAX_CLOCK_ERROR);
+        self.times.get_submission_time_us().saturating_sub(excess_age.as_micros() as u64)
     }
 
     /// A command whose session has ended may have been saved, and only an unexpired key tells.
@@ -169,9 +216,8 @@ pub(super) async fn fetch_result(Head(context, (name, key)): Head<(String, Strin
     context.caller.check_name(&name)?;
     let LocalClient { client, targets, .. } = context.get_local_client().await?;
     let target = targets.get_verified_target(client, &name).await?;
-    let session = match target.find_predecessor(client, &key).await? {
-        Some(predecessor) => join_keyed_session(client, predecessor).await?,
-        None => target.get_keyed_root(client).await?.get_session().clone(),
-    };
-    SubmittedCommand::fetch_outcome(session, key).render_result(client).await
+    let session = target.keyed_sessions.find_result_session(client, target.host, &key).await?;
+    let mut command = SubmittedCommand::fetch_outcome(session, key);
+    let outcome = command.wait_for_outcome().await;
+    command.render_result(client, outcome).await
 }

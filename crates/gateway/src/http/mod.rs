@@ -4,6 +4,7 @@ mod body;
 mod components;
 mod error;
 mod key_deadlines;
+mod keyed_sessions;
 mod message;
 mod predecessors;
 mod sessions;

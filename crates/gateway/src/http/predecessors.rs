@@ -14,6 +14,8 @@ use vatwork_types::{
     session::format_sessionless_key,
 };
 
+use super::keyed_sessions::find_key_shard;
+
 const MAX_CONCURRENT_QUERY_COUNT: usize = 16;
 
 /// The other components that have had a name, and may store keys of this client. Newest first.
@@ -30,30 +32,38 @@ impl Predecessors {
         Ok(Self { name: name.to_owned(), components: components.into() })
     }
 
-    /// The newest predecessor that stores `key`, unless `current` stores it too.
+    /// The newest predecessor that stores `key`, and the shard of that session, unless `current` stores it too.
     pub async fn find_key_holder(
         &self,
         client: &Client,
         current: ComponentId,
+        host: ShardId,
         key: &str,
-    ) -> Result<Option<ComponentId>> {
+    ) -> Result<Option<(ComponentId, ShardId)>> {
         let components = self.components.lock().clone();
         if components.is_empty() {
             return Ok(None);
         }
+        let key_shard = Box::pin(find_key_shard(client, current, host, key)).await?;
         let query_component = |component: ComponentId| {
             Box::pin(async move {
-                let (session_key, key) = (format_sessionless_key(component), Some(key.to_owned()));
-                let status = query_key(client, component.shard, session_key, key).await?;
-                Result::Ok((component, status))
+                let query_shard = |shard| query_key(client, shard, format_sessionless_key(component), Some(key.to_owned()));
+                let status = query_shard(component.shard).await?;
+                if let Some(shard) = key_shard.filter(|shard| *shard != component.shard)
+                    && status == KeyStatus::NotStored
+                    && query_shard(shard).await? == KeyStatus::Stored
+                {
+                    return Ok((component, shard, KeyStatus::Stored));
+                }
+                Result::Ok((component, component.shard, status))
             })
         };
         let mut statuses =
             stream::iter(components).map(query_component).buffered(MAX_CONCURRENT_QUERY_COUNT);
-        while let Some((component, status)) = statuses.try_next().await? {
+        while let Some((component, shard, status)) = statuses.try_next().await? {
             if status == KeyStatus::Stored {
-                let (_, current_status) = query_component(current).await?;
-                return Ok((current_status != KeyStatus::Stored).then_some(component));
+                let (.., current_status) = query_component(current).await?;
+                return Ok((current_status != KeyStatus::Stored).then_some((component, shard)));
             }
             if status != KeyStatus::NotStored
                 && self.remove_component(component)

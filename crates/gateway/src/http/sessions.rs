@@ -43,7 +43,7 @@ pub(super) async fn open_session(Head(context, ()): Head<()>, body: JsonText) ->
     };
     let shard = match (&component, &context.idempotency_key) {
         (Some(name), Some(_)) => find_session_shard(client, name, &key).await?,
-        (Some(name), None) => client.resolve_name(name).await?.shard,
+        (Some(name), None) => client.find_host(client.resolve_name(name).await?).await?,
         (None, Some(_)) => FIRST_KERNEL_SHARD,
         (None, None) => context.gateway.get_topology().choose_shard()?,
     };

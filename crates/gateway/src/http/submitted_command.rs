@@ -45,8 +45,11 @@ impl SubmittedCommand {
         self.0.as_mut().expect("the command is unfinished").wait_for_ack().await
     }
 
-    pub async fn render_result(mut self, client: &Client) -> ApiResult {
-        let outcome = (&mut self.0.as_mut().expect("the command is unfinished").pending).await;
+    pub async fn wait_for_outcome(&mut self) -> Result<Outcome> {
+        (&mut self.0.as_mut().expect("the command is unfinished").pending).await
+    }
+
+    pub async fn render_result(mut self, client: &Client, outcome: Result<Outcome>) -> ApiResult {
         let command = self.0.take().expect("the command is unfinished");
         let outcome = outcome?;
         let session = command.session.get_id();

@@ -4,7 +4,8 @@
 //! overloaded component would delay the requests to all others.
 //!
 //! Names are cached, which keeps the control group off the path of a call. A name moves only after
-//! its component has ended, so that component's shard can tell when a cached one may be stale.
+//! its component has ended, so that component's host can tell when a cached one may be stale. Any
+//! other shard refuses a cached target, which is how a node learns that a component has moved.
 
 use std::{
     collections::HashMap,
@@ -18,17 +19,15 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use vatwork_api::ClientRequest;
-use vatwork_client::{Cleanup, Client, Error, Reference, Result, Session, SessionOptions};
+use vatwork_client::{Client, Error, Reference, Result, Session, SessionOptions};
 use vatwork_types::{
     ComponentId, ShardId,
     request::RequestError,
-    session::{Capability, RequestOptions, SessionOperation, format_sessionless_key},
+    session::{Capability, RequestOptions, SessionOperation},
 };
 
-use super::predecessors::Predecessors;
+use super::{keyed_sessions::KeyedSessions, predecessors::Predecessors};
 
-/// How long a result is kept under its idempotency key.
-pub(super) const KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 const IDLE_EVICTION_INTERVAL: Duration = Duration::from_secs(120);
 /// Estimated size of one target's requests that are not yet saved.
 const MAX_UNSAVED_BYTES: usize = 4 << 20;
@@ -48,12 +47,14 @@ struct Tables {
 
 pub(super) struct Target {
     pub component: ComponentId,
-    /// The root in a session of this node, whose results are discarded once they are returned.
+    /// The component's host when this was opened.
+    pub host: ShardId,
+    /// The root in a session of this node in `host`, whose results are discarded once they are returned.
     pub root: Reference,
     _session: Arc<SessionCell>,
-    /// The root in the session that all nodes share, which stores results under their keys.
-    keyed_root: OnceCell<Reference>,
-    predecessors: Predecessors,
+    pub keyed_sessions: Arc<KeyedSessions>,
+    /// Set after `host` has refused this target: the one in the new host, if the component has moved.
+    replacement: OnceCell<Option<Arc<Target>>>,
     pub unsaved_bytes: Arc<Semaphore>,
     is_recently_used: AtomicBool,
 }
@@ -73,17 +74,47 @@ impl Targets {
         client: &Client,
         name: &str,
     ) -> Result<Arc<Target>> {
-        if let Some(target) = self.find_cached_target(name) {
+        let mut cached_target = self.find_cached_target(name);
+        while let Some(target) = cached_target {
             match target.verify_binding(client).await {
-                Err(Error::Refused(
+                Err(error @ Error::Refused(
                     RequestError::NotFound { .. } | RequestError::UnknownSession { .. },
-                )) => {
-                    self.evict_target(name, &target);
-                }
+                )) => cached_target = self.replace_target(client, name, &target, &error).await?,
                 result => return result.map(|()| target),
             }
         }
         self.get_or_open_target(client, name, client.resolve_name(name).await?).await
+    }
+
+    /// `target` has been refused with `error`. Returns its component's target in another host, if that has moved, and
+    /// otherwise evicts it. Following a move needs no control group.
+    pub(super) async fn replace_target(
+        &self,
+        client: &Client,
+        name: &str,
+        target: &Arc<Target>,
+        error: &Error,
+    ) -> Result<Option<Arc<Target>>> {
+        let follow_move = || async {
+            let host = client.find_host_from(target.host, target.component).await?;
+            if host == target.host {
+                return Ok(None);
+            }
+            let keyed_sessions = target.keyed_sessions.clone();
+            self.open_target(client, name, target.component, host, keyed_sessions).await.map(Some)
+        };
+        let replacement = match error {
+            Error::Refused(RequestError::NotFound { .. }) => {
+                match target.replacement.get_or_try_init(follow_move).await {
+                    // The component is lost.
+                    Err(Error::Refused(RequestError::NotFound { .. })) => None,
+                    result => result?.clone(),
+                }
+            }
+            _ => None,
+        };
+        self.exchange_target(name, target, replacement.clone());
+        Ok(replacement)
     }
 
     /// `name` must have resolved to `component`, which keeps unknown names out of the map.
@@ -95,11 +126,19 @@ impl Targets {
     ) -> Result<Arc<Target>> {
         loop {
             let cell = self.0.lock().targets.entry(name.to_owned()).or_default().clone();
-            let target = cell.get_or_try_init(|| self.open_target(client, name, component)).await?;
+            let open_target = || async {
+                let (predecessors, host) = tokio::try_join!(
+                    Predecessors::fetch_list(client, name, component),
+                    client.find_host(component)
+                )?;
+                let keyed_sessions = Arc::new(KeyedSessions::new(component, predecessors));
+                self.open_target(client, name, component, host, keyed_sessions).await
+            };
+            let target = cell.get_or_try_init(open_target).await?;
             if target.component == component {
                 return Ok(target.clone());
             }
-            self.evict_target(name, target);
+            self.exchange_target(name, target, None);
         }
     }
 
@@ -108,23 +147,25 @@ impl Targets {
         client: &Client,
         name: &str,
         component: ComponentId,
+        host: ShardId,
+        keyed_sessions: Arc<KeyedSessions>,
     ) -> Result<Arc<Target>> {
-        let predecessors = Predecessors::fetch_list(client, name, component).await?;
-        let mut session = self.get_session_cell(component.shard);
-        let root = match import_root(client, &session, component).await {
+        let mut session = self.get_session_cell(host);
+        let root = match import_root(client, &session, host, component).await {
             Err(Error::Refused(RequestError::UnknownSession { .. })) => {
-                self.0.lock().sessions.remove(&component.shard);
-                session = self.get_session_cell(component.shard);
-                import_root(client, &session, component).await?
+                self.0.lock().sessions.remove(&host);
+                session = self.get_session_cell(host);
+                import_root(client, &session, host, component).await?
             }
             result => result?,
         };
         let target = Arc::new(Target {
             component,
+            host,
             root,
             _session: session,
-            keyed_root: OnceCell::new(),
-            predecessors,
+            keyed_sessions,
+            replacement: OnceCell::new(),
             unsaved_bytes: Arc::new(Semaphore::new(MAX_UNSAVED_BYTES)),
             is_recently_used: AtomicBool::new(true),
         });
@@ -133,14 +174,17 @@ impl Targets {
     }
 
     /// Does nothing if another target has replaced `target`.
-    pub(super) fn evict_target(&self, name: &str, target: &Arc<Target>) {
+    fn exchange_target(&self, name: &str, target: &Arc<Target>, replacement: Option<Arc<Target>>) {
         let targets = &mut self.0.lock().targets;
         if targets
             .get(name)
             .and_then(|cell| cell.get())
             .is_some_and(|cached| Arc::ptr_eq(cached, target))
         {
-            targets.remove(name);
+            match replacement {
+                Some(target) => targets.insert(name.to_owned(), Arc::new(target.into())),
+                None => targets.remove(name),
+            };
         }
     }
 
@@ -157,7 +201,7 @@ impl Targets {
         while tokio::time::timeout(IDLE_EVICTION_INTERVAL, &mut termination).await.is_err()
             && target.is_recently_used.swap(false, Relaxed)
         {}
-        self.evict_target(&name, &target);
+        self.exchange_target(&name, &target, None);
         // Discarding its result cancels a pending monitor. A session that has ended has none.
         if let (Some(sequence), Ok(())) =
             (termination.get_sequence(), termination.wait_for_ack().await)
@@ -170,10 +214,11 @@ impl Targets {
 async fn import_root(
     client: &Client,
     cell: &Arc<SessionCell>,
+    shard: ShardId,
     component: ComponentId,
 ) -> Result<Reference> {
     let options =
-        SessionOptions { shard: Some(component.shard), sheds_load: true, ..Default::default() };
+        SessionOptions { shard: Some(shard), sheds_load: true, ..Default::default() };
     let (mut guard, client) = (cell.clone().lock_owned().await, client.clone());
     // The open outlives a caller that disconnects, so later callers must wait for the same one.
     let task = tokio::spawn(async move {
@@ -187,9 +232,9 @@ async fn import_root(
 }
 
 impl Target {
-    /// Fails with `NotFound` if the component has ended, so that its name can have moved.
-    async fn verify_binding(&self, client: &Client) -> Result<()> {
-        let session = self.get_keyed_root(client).await?.get_session().get_id();
+    /// Fails with `NotFound` if the component has moved or ended, so that its name can have another one.
+    pub async fn verify_binding(&self, client: &Client) -> Result<()> {
+        let session = self.keyed_sessions.get_root(client, self.host).await?.get_session().get_id();
         let options = RequestOptions { is_target_cached: true, ..RequestOptions::default() };
         let operation = SessionOperation::Import(Capability::Root(self.component));
         client
@@ -197,35 +242,4 @@ impl Target {
             .await
             .map(drop)
     }
-
-    pub async fn get_keyed_root(&self, client: &Client) -> Result<&Reference> {
-        let import_root = || {
-            Box::pin(async move {
-                let session = join_keyed_session(client, self.component).await?;
-                session.import(Capability::Root(self.component)).await
-            })
-        };
-        self.keyed_root.get_or_try_init(import_root).await
-    }
-
-    /// The earlier component of the name to which this client has sent a request with `key`.
-    pub async fn find_predecessor(
-        &self,
-        client: &Client,
-        key: &str,
-    ) -> Result<Option<ComponentId>> {
-        self.predecessors.find_key_holder(client, self.component, key).await
-    }
-}
-
-/// Joins the session that all nodes share, which stores results under their keys.
-pub(super) async fn join_keyed_session(client: &Client, component: ComponentId) -> Result<Session> {
-    let options = SessionOptions {
-        shard: Some(component.shard),
-        key: Some(format_sessionless_key(component)),
-        idle_timeout: KEY_RETENTION,
-        cleanup: Cleanup::Manual,
-        sheds_load: true,
-    };
-    client.join_session(options).await
 }

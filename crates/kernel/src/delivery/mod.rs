@@ -131,6 +131,10 @@ impl Kernel {
         module: &Rc<dyn GuestModule>,
         version: Version,
     ) {
+        if matches!(self.store.peek_event(component, lane), Event::Message(message) if message.is_barrier()) {
+            let barrier = self.pop_message(component, lane);
+            return self.fulfill_barrier(&barrier);
+        }
         let mut transaction = self.begin_transaction(component, version);
         let input = match *self.store.peek_event(component, lane) {
             Event::Migration(_) => return self.run_migration_step(component, module, transaction),

@@ -62,8 +62,8 @@ pub struct StoredKey {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum KeyRefusal {
-    /// This session has sent a message with the key.
-    Used(SessionId),
+    /// This session has sent a message with the key. See [`UsedKey::origin`].
+    Used { session: SessionId, origin: u64 },
     /// The shard has removed a row whose retention included the submission's time.
     TooOld,
     /// The client's keys and sessions in the target's shard exceed this many bytes.
@@ -103,7 +103,7 @@ impl Kernel {
                 if stored.origin != key.origin
                     || key.unix_time_us <= stored.add_duration_s(stored.retention_s.into()) =>
             {
-                return Err(KeyRefusal::Used(stored.session));
+                return Err(KeyRefusal::Used { session: stored.session, origin: stored.origin });
             }
             None if !has_awaited_promise && key.unix_time_us < self.get_key_horizon_us() => {
                 return Err(KeyRefusal::TooOld);
@@ -122,6 +122,19 @@ impl Kernel {
             self.store_key(scope, hash, key, get_retention(&key) + MAX_TRANSIT_TIME);
         }
         Ok(())
+    }
+
+    pub(crate) fn find_used_key(&mut self, component: ComponentId, hash: KeyHash) -> Option<UsedKey> {
+        let scope = self.get_key_scope(component);
+        self.store.get(UsedKeyKey(scope, hash)).map(|stored| stored.key)
+    }
+
+    /// Restarts the retention of a key that the session of `claim` has used.
+    fn renew_key(&mut self, component: ComponentId, KeyClaim { hash, key }: KeyClaim) {
+        if let Some(stored) = self.find_used_key(component, hash).filter(|stored| stored.origin == key.origin) {
+            let (scope, key) = (self.get_key_scope(component), UsedKey { unix_time_us: self.now.unix_us, ..stored });
+            self.store_key(scope, hash, key, get_retention(&key) + MAX_TRANSIT_TIME);
+        }
     }
 
     pub(crate) fn get_key_scope(&mut self, component: ComponentId) -> ComponentId {
@@ -174,9 +187,14 @@ impl Kernel {
         self.store.remove(UnsentClaimKey(reply.promise))
     }
 
-    /// Like [`Self::receive_message`]. `message` has a `reply`, and its target has a component.
+    /// Like [`Self::receive_message`]. `message` has a `reply`, and its target has a component. A barrier only renews
+    /// its claim.
     pub(crate) fn receive_keyed_message(&mut self, mut message: Box<Message>, claim: KeyClaim) {
         let component = message.target.get_component().expect("the target is an object");
+        if message.is_barrier() {
+            self.renew_key(component, claim);
+            return self.fulfill_barrier(&message);
+        }
         let has_awaited_promise = message.forward_count > 0;
         let Err(refusal) = self.claim_key(component, claim, has_awaited_promise) else {
             return self.receive_message(message);

@@ -77,6 +77,7 @@ impl RetainedKeys {
         keys.retain_rows(stale_replica, |SessionAliasKey(_), session| session);
         keys.retain_rows(stale_replica, |EndedAliasesKey(session), _| session);
         keys.retain_rows(stale_replica, |ExpiredKey(session, _), _| session);
+        keys.retain_rows(stale_replica, |ClaimingSessionKey(session), ()| session);
         keys.retain_rows(stale_replica, |MinExpiryTimeKey(session), _| session);
         keys.retain_rows(stale_replica, |SessionOpenersKey(session), _| session);
         visit_rows(stale_replica, |key @ AlarmKey(_, _, session, _), alarm| {
@@ -84,6 +85,7 @@ impl RetainedKeys {
                 Alarm::RemoveUsedKey(..)
                 | Alarm::RemoveSpawnKey(..)
                 | Alarm::ReviewExitRecord(_) => true,
+                Alarm::RenewClaim(_) => false,
                 Alarm::ExpireResult(id) if !is_repeatable(&id) => false,
                 _ => keys.sessions.contains_key(&session),
             };
@@ -120,6 +122,7 @@ impl RetainedKeys {
             let Some(row) = row else { return self.edit_row(key, None) };
             let stored_value = encode(&result);
             result.promise_name = None;
+            result.alarm.take_if(|_| matches!(result.state, CommandState::Pending(_)));
             if result.iter_names().next().is_some()
                 || matches!(
                     result.state,

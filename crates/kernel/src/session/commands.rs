@@ -87,6 +87,13 @@ impl Action {
     }
 }
 
+fn check_barrier(message: &Message) -> Result<(), String> {
+    match message.target {
+        Identity::Object(_) if message.arguments.slots.is_empty() => Ok(()),
+        _ => Err("a barrier needs an object of a component as its target, and no references".to_owned()),
+    }
+}
+
 impl Kernel {
     pub(super) fn submit_command(
         &mut self,
@@ -98,7 +105,7 @@ impl Kernel {
         command: Command,
     ) -> Result<(), RequestError> {
         let RequestContext { reply_to, principal, .. } = context;
-        let is_stale = options.is_target_cached && self.has_ended_target(session, &command);
+        let is_stale = options.is_target_cached && self.has_stale_target(session, &command);
         let fingerprint = self.compute_fingerprint(session, &id, &command, trace);
         // A key belongs to one component, so a stored one must not answer a new request, which is
         // for the successor. A resend must get its answer, or it would run on the successor too.
@@ -119,7 +126,7 @@ impl Kernel {
             self.check_audit_backlog()?;
         }
         let is_call = matches!(command, Command::Call { .. });
-        let key = find_repeatable_key(&id);
+        let key = find_repeatable_key(&id).filter(|_| !options.is_barrier);
         // The receipt lets the target's shard refuse a one-way message.
         let options =
             RequestOptions { needs_receipt: options.needs_receipt || key.is_some(), ..options };
@@ -164,7 +171,7 @@ impl Kernel {
         self.report_result(reply_to, session, id)?;
         if let Some(mut message) = message {
             message.set_token(principal.token);
-            if options.is_audited {
+            if options.is_audited && !message.is_barrier() {
                 self.queue_call_record(principal.token, &message, is_call);
             }
             self.retain_message(&message);
@@ -261,11 +268,11 @@ impl Kernel {
         }
     }
 
-    fn has_ended_target(&mut self, session: HolderId, command: &Command) -> bool {
+    fn has_stale_target(&mut self, session: HolderId, command: &Command) -> bool {
         let (Command::Call { target, .. } | Command::Send { target, .. }) = command else {
             return false;
         };
-        self.get_held_identity(session, *target).is_ok_and(|target| self.has_ended_owner(target))
+        self.get_held_identity(session, *target).is_ok_and(|target| self.is_stale_target(target))
     }
 
     fn apply_admission(
@@ -319,10 +326,12 @@ impl Kernel {
             Command::Call { target, method, arguments, names_promise } => {
                 let mut message =
                     self.validate_message(session, trace, target, method, arguments)?;
-                let role = if options.is_sequential {
-                    ResolverRole::SequentialCall
-                } else {
-                    ResolverRole::Call
+                let role = match options {
+                    RequestOptions { is_barrier: true, .. } => {
+                        check_barrier(&message).map(|()| ResolverRole::Barrier)?
+                    }
+                    RequestOptions { is_sequential: true, .. } => ResolverRole::SequentialCall,
+                    _ => ResolverRole::Call,
                 };
                 self.attach_reply(&mut message, role);
                 message.reply.iter_mut().for_each(|reply| reply.wait_count = names_promise.into());
@@ -355,17 +364,18 @@ impl Kernel {
     }
 
     /// The promise gets its row only if the command is admitted and waits for it.
-    fn attach_reply(&mut self, message: &mut Message, role: ResolverRole) {
+    pub(super) fn attach_reply(&mut self, message: &mut Message, role: ResolverRole) {
         let promise = self.names.allocate_promise(self.shard);
         message.reply = Some(Resolver::new(promise, message.sender.holder, role));
     }
 
-    /// A promise can lead to another shard, or have earlier messages to forward first.
+    /// A promise can lead to another shard, or have earlier messages to forward first. A move holds messages outside
+    /// the inbox.
     pub(super) fn has_transit(&self, message: &Message) -> bool {
         match message.target {
             Identity::Promise(_) => true,
             target => {
-                target.get_component().is_some_and(|owner| self.find_local_holder(owner).is_none())
+                target.get_component().is_some_and(|owner| self.find_local_holder(owner).is_none() || self.is_route_held(owner))
             }
         }
     }

@@ -23,7 +23,7 @@ use crate::{
         KeyRange,
         rows::{Alarm, CommandResult, CommandState, Session, SessionDetails, Usage},
         schema::{
-            AutomaticCleanupKey, ClientSessionKey, ClosingSessionKey, EndedAliasesKey, ExpiredKey,
+            AutomaticCleanupKey, ClaimingSessionKey, ClientSessionKey, ClosingSessionKey, EndedAliasesKey, ExpiredKey,
             ForcedCloseKey, MinExpiryTimeKey, ResultKey, SessionAliasKey, SessionDetailsKey,
             SessionIndexKey, SessionKey, SessionOpenersKey, UsageKey,
         },
@@ -191,6 +191,9 @@ impl Kernel {
         let alarm = self.schedule_alarm(session, timeout, Alarm::CheckIdleSession);
         self.store.insert(UsageKey(session), Usage::default());
         self.store.insert(ClientSessionKey(client, key.clone()), session);
+        if is_sessionless_key(&key) {
+            self.store.insert(ClaimingSessionKey(session), ());
+        }
         let (next_sequence, result_count) = (1, 0);
         let row =
             Session { token, key, idle_timeout_s, sheds_load, next_sequence, result_count, alarm };
@@ -416,6 +419,7 @@ impl Kernel {
         self.store.remove(SessionOpenersKey(session));
         self.store.remove(ForcedCloseKey(session));
         self.store.remove(AutomaticCleanupKey(session));
+        self.store.remove(ClaimingSessionKey(session));
         self.remove_expired_keys(session, KeyRange::from_prefix::<ExpiredKey>(session));
         let details = self.store.get_mut(SessionDetailsKey(session)).map(|details| {
             details.has_ended = true;

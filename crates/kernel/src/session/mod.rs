@@ -104,7 +104,7 @@ fn require_operator(principal: Principal, action: &str) -> Result<(), RequestErr
 
 fn check_query_permission(principal: Principal, query: &Query) -> Result<(), RequestError> {
     match query {
-        Query::KeyStatus { .. } => Ok(()),
+        _ if query.is_key_lookup() => Ok(()),
         _ => require_operator(principal, "inspection"),
     }
 }
@@ -203,7 +203,7 @@ impl Kernel {
         match operation {
             SessionOperation::Import(capability) => {
                 let identity = self.check_capability(principal, capability)?;
-                if options.is_target_cached && self.has_ended_owner(identity) {
+                if options.is_target_cached && self.is_stale_target(identity) {
                     return Err(results::create_stale_target_error());
                 }
                 let request = ImportRequest { context, session: id, identity };
@@ -255,10 +255,11 @@ impl Kernel {
         }
     }
 
-    /// Whether `identity` belongs to a component of this shard that has terminated or is lost.
-    fn has_ended_owner(&mut self, identity: Identity) -> bool {
-        let owner = identity.get_component().and_then(|owner| self.find_local_holder(owner));
-        owner.is_some_and(|owner| self.store.get_live_incarnation(owner).is_none())
+    /// Whether the owner of `identity` has terminated, is lost or has moved away. Only its host can tell that it runs.
+    fn is_stale_target(&mut self, identity: Identity) -> bool {
+        identity.get_component().is_some_and(|owner| {
+            self.find_local_holder(owner).and_then(|owner| self.store.get_live_incarnation(owner)).is_none()
+        })
     }
 
     fn check_capability(

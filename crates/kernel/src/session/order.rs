@@ -26,7 +26,18 @@ const fn get_sequential_lane(holder: HolderId) -> Lane {
 /// Format version 3 had one such lane for all clients. Its messages precede their clients' later ones too.
 const COMMON_LANE: Lane = get_sequential_lane(HolderId::KERNEL_SESSION);
 
+impl Message {
+    pub fn is_barrier(&self) -> bool {
+        self.reply.is_some_and(|reply| reply.role == ResolverRole::Barrier)
+    }
+}
+
 impl Kernel {
+    pub(crate) fn fulfill_barrier(&mut self, barrier: &Message) {
+        self.resolve_promise(barrier.reply.expect("a barrier has a reply"), Ok(Value::null()));
+        self.release_message(barrier);
+    }
+
     /// The lane of `component` for `message`, which has not been through [`Self::end_transit`].
     pub(crate) fn select_message_lane(&mut self, component: HolderId, message: &Message) -> Lane {
         let own_lane = Lane::Messages(message.sender);

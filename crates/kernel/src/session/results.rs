@@ -37,7 +37,7 @@ const MAX_EARLIER_ADDRESS_COUNT: usize = 255;
 const WAITER_REFUSAL: RequestError = RequestError::from_overload(Cause::NodeBuffers, 1000);
 
 pub fn create_stale_target_error() -> RequestError {
-    RequestError::NotFound { message: "the cached target has terminated or is lost".to_owned() }
+    RequestError::NotFound { message: "the cached target has moved, has terminated or is lost".to_owned() }
 }
 
 fn create_shed_response(overload: Overload) -> Response {
@@ -124,6 +124,8 @@ impl Kernel {
             result.alarm = Some(self.schedule_alarm(session, retention, alarm));
             self.adjust_keyed_uses(session, &result, 1);
             result.iter_names().for_each(|name| self.mark_shared_name(session, *name));
+        } else {
+            result.alarm = self.schedule_claim_renewal(session, &id);
         }
         self.charge_result(session, &id, &result, 1);
         self.store.insert(ResultKey(session, id), result);
@@ -266,6 +268,7 @@ impl Kernel {
         let CommandState::Pending(subscription) = result.state else {
             unreachable!("only a pending command is subscribed");
         };
+        result.alarm.inspect(|renewal| self.cancel_alarm(session, *renewal));
         self.charge_result(session, &id, &result, -1);
         let state = self.translate_outcome(session, &id, subscription);
         self.adjust_promise(promise, -1);
@@ -395,7 +398,9 @@ impl Kernel {
         result.iter_bodies().for_each(|body| self.adjust_body(body, -1));
         if let Some(alarm) = result.alarm {
             self.cancel_alarm(session, alarm);
-            self.adjust_keyed_uses(session, &result, -1);
+            if !matches!(result.state, CommandState::Pending(_)) {
+                self.adjust_keyed_uses(session, &result, -1);
+            }
         }
         if let CommandState::Pending(subscription) = result.state {
             self.remove_subscription(subscription);

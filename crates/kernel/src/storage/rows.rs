@@ -331,6 +331,7 @@ pub enum Alarm {
     RemoveUsedKey(ComponentId, vatwork_types::keys::KeyHash),
     RemoveSpawnKey(HolderId, String),
     ReviewExitRecord(HolderId),
+    RenewClaim(String),
 }
 
 /// A FIFO queue within a component's inbox.
@@ -521,7 +522,7 @@ pub struct CommandResult {
     pub state: CommandState,
     /// The result promise, if the command asked for its name.
     pub promise_name: Option<LocalName>,
-    /// The expiry of a completed command that has an idempotency key.
+    /// The expiry of a completed command that has an idempotency key, or the renewal of a pending one's claim.
     pub alarm: Option<AlarmHandle>,
 }
 

@@ -326,6 +326,8 @@ define_tables! {
     241 Lazy Stays forced_closes: ForcedCloseKey(session: HolderId) => u64;
     /// The first sequence number of a session's owner, if that has automatic cleanup.
     242 Lazy Stays automatic_cleanups: AutomaticCleanupKey(session: HolderId) => u64;
+    /// The sessions of sessionless requests that have claimed each key at its target. Those of release 0.3 have not.
+    90 Lazy Stays claiming_sessions: ClaimingSessionKey(session: HolderId) => ();
     /// Of the 64 sequence numbers from `64 * index`, those that are admitted ahead of the session's
     /// `next_sequence`. Lower bits have no meaning.
     66 Lazy Stays sequence_bits: SequenceBitsKey(session: HolderId, index: u64) => u64;
