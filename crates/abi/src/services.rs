@@ -147,6 +147,13 @@ pub struct MoveArguments {
     pub pin: bool,
 }
 
+impl MoveArguments {
+    /// A move with the default limit on its pause, after which the component stays in `shard`.
+    pub fn new(shard: u32) -> Self {
+        Self { shard, max_pause_ms: None, pin: true }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MoveReport {
     /// Equals `shard` if the component was there already.

@@ -84,8 +84,12 @@ impl Chains {
     }
 
     pub fn has_unread_refusal(&self, target: LocalName) -> bool {
-        let statuses = self.targets.get(&get_order_group(target)).map(|chains| [&chains.sent, &chains.unsent]);
-        statuses.into_iter().flatten().any(|status| status.is_refused.load(SeqCst) && !status.is_read.load(SeqCst))
+        let statuses =
+            self.targets.get(&get_order_group(target)).map(|chains| [&chains.sent, &chains.unsent]);
+        statuses
+            .into_iter()
+            .flatten()
+            .any(|status| status.is_refused.load(SeqCst) && !status.is_read.load(SeqCst))
     }
 
     pub fn add_unsent_message(&mut self, target: LocalName) -> Arc<ChainStatus> {

@@ -17,7 +17,10 @@ use std::{
 };
 
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::{sync::Mutex, time::{sleep, timeout}};
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
 use vatwork_types::{ComponentId, ShardId, session::Capability};
 
 use crate::{Reference, Result, SessionPool};
@@ -77,7 +80,11 @@ impl FollowedRoot {
     }
 
     /// Like [`Reference::call`], but the call is submitted when this is first polled.
-    pub async fn call<R: DeserializeOwned>(&self, method: &str, arguments: &impl Serialize) -> Result<R> {
+    pub async fn call<R: DeserializeOwned>(
+        &self,
+        method: &str,
+        arguments: &impl Serialize,
+    ) -> Result<R> {
         self.submit(|root| root.call(method, arguments)).await.await
     }
 
@@ -98,7 +105,9 @@ impl FollowedRoot {
 impl Follower {
     /// A message through this follower was saved in a shard that sends it on to `host`.
     pub fn handle_remote_host(follower: &Weak<Self>, host: ShardId) {
-        let Some(follower) = follower.upgrade().filter(|follower| !follower.is_switching.swap(true, Relaxed)) else {
+        let Some(follower) =
+            follower.upgrade().filter(|follower| !follower.is_switching.swap(true, Relaxed))
+        else {
             return;
         };
         tokio::spawn(async move {
@@ -119,11 +128,15 @@ impl Follower {
             return Some(());
         }
         // The first barrier holds no message back. It does not return while the component is suspended.
-        let preparation = async { tokio::try_join!(self.source.import_root(&self.pool, host), old_root.submit_barrier()) };
+        let preparation = async {
+            tokio::try_join!(self.source.import_root(&self.pool, host), old_root.submit_barrier())
+        };
         let (new_root, ()) = timeout(PREPARATION_TIMEOUT, preparation).await.ok()?.ok()?;
         let mut current = self.current.lock().await;
         // A name gets another component only after a termination, which rejects a barrier that follows the import.
-        if current.submission_count != submission_count || matches!(self.source, RootSource::Name(_)) {
+        if current.submission_count != submission_count
+            || matches!(self.source, RootSource::Name(_))
+        {
             timeout(MAX_HOLD_TIME, old_root.submit_barrier()).await.ok()?.ok()?;
         }
         // The refusal must still stop the later messages.

@@ -61,7 +61,7 @@ pub use vatwork_api::{ClientConfig, ConfigError, ShardRoute, Topology};
 // The types that an application must name, so that it needs no other Vatwork crate.
 pub use vatwork_abi::{
     ModuleHash, Reason, Upgrade,
-    services::{ServiceError, UpgradeOptions, UpgradeReport},
+    services::{MoveArguments, MoveReport, ServiceError, UpgradeOptions, UpgradeReport},
 };
 pub use vatwork_types::{
     self as types, ComponentId, SessionId, ShardId,

@@ -6,7 +6,9 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use vatwork_types::{ComponentId, ShardId, session::Capability};
 
-use crate::{Client, FollowedRoot, Reference, Result, Session, SessionOptions, followed_root::RootSource};
+use crate::{
+    Client, FollowedRoot, Reference, Result, Session, SessionOptions, followed_root::RootSource,
+};
 
 /// Opens sessions and imports roots on first use, and keeps them.
 #[derive(Clone)]
@@ -32,7 +34,12 @@ impl SessionPool {
 
     /// `options.shard` is ignored.
     pub fn with_options(client: &Client, options: SessionOptions) -> Self {
-        Self(Arc::new(PoolState { client: client.clone(), options, shards: Cache::new(), root_shards: Cache::new() }))
+        Self(Arc::new(PoolState {
+            client: client.clone(),
+            options,
+            shards: Cache::new(),
+            root_shards: Cache::new(),
+        }))
     }
 
     pub fn get_client(&self) -> &Client {

@@ -96,7 +96,7 @@ impl Reference {
         match arguments {
             Ok(arguments) => {
                 let command = Command::Call { target, method, arguments, names_promise };
- self.submit_message(RequestOptions::default(), command, decode_result)
+                self.submit_message(RequestOptions::default(), command, decode_result)
             }
             Err(error) => self.0.session.refuse_message(target, error, decode_result),
         }
@@ -113,7 +113,12 @@ impl Reference {
         self.submit_message(options, command, decode_done)
     }
 
-    fn submit_message<R>(&self, options: RequestOptions, command: Command, decoder: Decoder<R>) -> Pending<R> {
+    fn submit_message<R>(
+        &self,
+        options: RequestOptions,
+        command: Command,
+        decoder: Decoder<R>,
+    ) -> Pending<R> {
         let options = RequestOptions { follows_moves: self.0.follower.is_some(), ..options };
         let pending = self.0.session.enqueue_command(options, None, Ok(command), decoder);
         self.0.follower.iter().for_each(|follower| pending.set_follower(follower.clone()));

@@ -11,7 +11,8 @@ use vatwork_abi::LocalName;
 use vatwork_types::{ShardId, request::Response};
 
 use crate::{
-    Error, Result, chains::ChainStatus, followed_root::Follower, name_table::NameTable, unread_refusals::UnreadRefusals,
+    Error, Result, chains::ChainStatus, followed_root::Follower, name_table::NameTable,
+    unread_refusals::UnreadRefusals,
 };
 
 #[derive(Default)]

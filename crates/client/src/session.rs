@@ -402,14 +402,15 @@ impl Session {
         decoder: Decoder<R>,
     ) -> Pending<R> {
         // A barrier is no message of the application, so it has no window, and its refusal stops nothing.
-        let target = command.as_ref().ok().and_then(Command::get_target).filter(|_| !options.is_barrier);
+        let target =
+            command.as_ref().ok().and_then(Command::get_target).filter(|_| !options.is_barrier);
         let chained_target = target.filter(|_| key.is_none() && !self.0.windows.sheds_load());
         let is_message = target.is_some() || command.is_err();
         let unread_refusals = is_message.then(|| self.0.unread_refusals.clone());
         let admit_command = |command| {
             let command = check_command(key.as_deref(), command)?;
             let permit = if options.is_barrier { None } else { self.acquire_permit(&command)? };
- Ok((permit, command))
+            Ok((permit, command))
         };
         let (permit, command) = match command.and_then(admit_command) {
             Ok(admission) => admission,

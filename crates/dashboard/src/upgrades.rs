@@ -21,6 +21,9 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 pub struct TrackedUpgrade {
     #[serde(flatten)]
     progress: UpgradeProgress,
+    /// The one that has reported it. The component may have moved since.
+    #[serde(skip)]
+    shard: ShardId,
     name: Option<String>,
     /// When the sweep was last seen running. `None` for one that ended between two samples.
     last_active_unix_us: Option<u64>,
@@ -103,7 +106,7 @@ impl UpgradeTracker {
     }
 
     fn iter_shard_upgrades(&mut self, shard: ShardId) -> impl Iterator<Item = &mut TrackedUpgrade> {
-        self.upgrades.iter_mut().filter(move |upgrade| upgrade.progress.component.shard == shard)
+        self.upgrades.iter_mut().filter(move |upgrade| upgrade.shard == shard)
     }
 
     /// An upgrade that its shard no longer reports has finished. A known upgrade keeps its totals,
@@ -113,7 +116,8 @@ impl UpgradeTracker {
             upgrade.progress.pending = SweepCounts::default();
         }
         for progress in reports {
-            let reported = TrackedUpgrade { progress, name: None, last_active_unix_us: None };
+            let reported =
+                TrackedUpgrade { progress, shard, name: None, last_active_unix_us: None };
             match self.upgrades.iter_mut().find(|known| known.get_id() == reported.get_id()) {
                 Some(known) => {
                     known.progress =

@@ -63,7 +63,7 @@ pub mod prelude {
     pub use serde_bytes::ByteBuf;
     pub use vatwork_abi::{
         Incarnation, ModuleHash,
-        services::{ServiceError, UpgradeOptions, UpgradeReport},
+        services::{MoveArguments, MoveReport, ServiceError, UpgradeOptions, UpgradeReport},
     };
     pub use vatwork_sdk_macros::{data, interface, object};
 

@@ -7,8 +7,8 @@ use vatwork_abi::{
     ModuleHash,
     codec::Slot,
     services::{
-        self, DeadLetterArguments, ServiceError, SpawnArguments, TerminateArguments,
-        UpgradeArguments, UpgradeOptions, UpgradeReport,
+        self, DeadLetterArguments, MoveArguments, MoveReport, ServiceError, SpawnArguments,
+        TerminateArguments, UpgradeArguments, UpgradeOptions, UpgradeReport,
     },
 };
 
@@ -22,7 +22,14 @@ use crate::{
 /// The shard of a new component: `Any`, `Shard(number)` or `Near(reference.into())`.
 pub type Placement = services::Placement<AnyRef>;
 
-implement_named_data!(ModuleHash, Placement, ServiceError, UpgradeOptions, UpgradeReport);
+implement_named_data!(
+    ModuleHash,
+    MoveReport,
+    Placement,
+    ServiceError,
+    UpgradeOptions,
+    UpgradeReport
+);
 
 /// The authority to create components. A refusal is a `Failed` holding a [`ServiceError`].
 #[interface]
@@ -102,6 +109,11 @@ impl AdminRef {
             services::UPGRADE,
             &UpgradeArguments { module: None, arguments, options, key: None },
         )
+    }
+
+    /// Calls `move`. Nobody else notices the move, except by its pause.
+    pub fn move_to(self, arguments: MoveArguments) -> Call<MoveReport> {
+        self.0.invoke(services::MOVE, &arguments)
     }
 
     pub fn terminate(self, reason: impl Into<String>) -> Call<()> {

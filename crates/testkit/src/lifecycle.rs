@@ -92,6 +92,17 @@ impl TestCluster {
         self.start_call(call)
     }
 
+    /// Moves the owner of `reference` to `shard`, and runs until it has arrived or the move is refused.
+    #[track_caller]
+    pub fn move_to(
+        &mut self,
+        reference: impl Reference,
+        shard: u32,
+    ) -> Result<MoveReport, ServiceError> {
+        let call = self.get_admin(reference).move_to(MoveArguments::new(shard));
+        convert_refusal(self.call(call))
+    }
+
     /// Terminates the owner of `reference`. Panics if the request is refused.
     #[track_caller]
     pub fn terminate(&mut self, reference: impl Reference) {

@@ -118,7 +118,10 @@ pub enum Query {
 impl Query {
     /// Whether it concerns only the caller's own idempotency keys.
     pub fn is_key_lookup(&self) -> bool {
-        matches!(self, Self::KeyStatus { .. } | Self::KeyShard { .. } | Self::HasUnclaimedKeys { .. })
+        matches!(
+            self,
+            Self::KeyStatus { .. } | Self::KeyShard { .. } | Self::HasUnclaimedKeys { .. }
+        )
     }
 
     /// The component whose host must answer.

@@ -4,7 +4,17 @@ from vatwork import errors
 from vatwork.client import Client
 from vatwork.config import ClientConfig
 from vatwork.pending import Pending
+from vatwork.pool import FollowedRoot, SessionPool
 from vatwork.reference import Reference
 from vatwork.session import Session
 
-__all__ = ["Client", "ClientConfig", "Pending", "Reference", "Session", "errors"]
+__all__ = [
+    "Client",
+    "ClientConfig",
+    "FollowedRoot",
+    "Pending",
+    "Reference",
+    "Session",
+    "SessionPool",
+    "errors",
+]

@@ -119,6 +119,8 @@ class Submission:
     """Called in submission order on the driver's thread, which no signal handler interrupts."""
     on_answer: Callable[[], None] = ignore_event
     """Called at the last response, before any waiter can observe it."""
+    on_remote_host: Callable[[int], None] | None = None
+    """Called with the target's host if the acknowledgement names another shard."""
     permit: Permit | None = None
     chain: Chain | None = None
     save_status: SaveStatus | None = None
@@ -391,6 +393,8 @@ class Dispatcher:
         if response_kind == "accepted":
             submission.request = create_fetch(submission.request, response.accepted.fingerprint)
             submission.lane = SpecialLane.FETCHES
+            if response.host and submission.on_remote_host:
+                submission.on_remote_host(response.host)
             queue.accepted[request_id] = submission
             queue.fetch_time = min(queue.fetch_time, now + FETCH_INTERVAL_S)
         else:

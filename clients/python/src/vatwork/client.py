@@ -87,23 +87,20 @@ class Client:
         return self._driver.run_operation(self._resolve_name(name))
 
     def find_shard(self, name: str) -> int:
-        """Returns the shard of a named component. A call from a session there takes one commit."""
+        """Returns the shard in a named component's ID, which a move does not change."""
 
         def resolve_shard() -> Steps[int]:
             return parse_component_id((yield from self._resolve_name(name))).shard
 
         return self._driver.run_operation(resolve_shard())
 
+    def find_host(self, name: str) -> int:
+        """Returns the shard that runs a named component. A call from there takes one commit."""
+        return self._driver.run_operation(self._request_generation(name))[2]
+
     def get_generation(self, name: str) -> tuple[str, int]:
         """Returns a component's ID and generation. One changes whenever its state is rewound."""
-
-        def request_generation() -> Steps[tuple[str, int]]:
-            component = yield from self._resolve_name(name)
-            request = Request(get_generation=parse_component_id(component))
-            submission = Submission(request, request.get_generation.shard)
-            return component, (yield from self._driver.perform_request(submission)).generation
-
-        return self._driver.run_operation(request_generation())
+        return self._driver.run_operation(self._request_generation(name))[:2]
 
     def close(self) -> None:
         """Fails every unanswered request. Sessions that are still open remain until they expire."""
@@ -152,6 +149,14 @@ class Client:
         component = yield from resolve_name(self._driver, name)
         self._last_resolved_names[parse_component_id(component).shard] = name
         return component
+
+    def _request_generation(self, name: str) -> Steps[tuple[str, int, int]]:
+        """Returns the component's ID, generation and host."""
+        component = yield from self._resolve_name(name)
+        request = Request(get_generation=parse_component_id(component))
+        home = request.get_generation.shard
+        response = yield from self._driver.perform_request(Submission(request, home))
+        return component, response.generation, response.host or home
 
     def _request_session(self, request: Request, shard: int) -> Steps[SessionOpened]:
         return (yield from self._driver.perform_request(Submission(request, shard))).session_opened

@@ -5,7 +5,7 @@ import functools
 import random
 import time
 import weakref
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Self
 
 from vatwork import _codec
@@ -238,6 +238,7 @@ class Session:
         *,
         is_one_way: bool = False,
         idempotency_key: str | None = None,
+        on_remote_host: Callable[[int], None] | None = None,
     ) -> Pending:
         self._driver.check_process()
         now, order_group = time.monotonic(), target._counter >> ORDER_GROUP_SHIFT
@@ -249,6 +250,7 @@ class Session:
         command = request.session.submit
         invocation = command.send if is_one_way else command.call
         request.session.needs_receipt = is_one_way
+        request.session.follows_moves = on_remote_host is not None
         invocation.target.CopyFrom(target._to_name(self))
         invocation.method = method
         body_bytes = _codec.encode_value(self, arguments, invocation.arguments)
@@ -258,7 +260,15 @@ class Session:
         permit = window.issue_permit(time.monotonic(), body_bytes)
         is_chained = idempotency_key is None and not window.sheds_load
         chain = self._chains.setdefault(order_group, Chain()) if is_chained else None
-        return self._submit_request(request, lane, idempotency_key, permit, chain)
+        return self._submit_request(request, lane, idempotency_key, permit, chain, on_remote_host)
+
+    def _submit_barrier(self, target: Reference) -> Pending:
+        """The result is ready once the earlier messages to `target`'s owner have been delivered."""
+        request = Request(session=SessionRequest(is_barrier=True))
+        invocation = request.session.submit.call
+        invocation.target.CopyFrom(target._to_name(self))
+        _codec.encode_value(self, {}, invocation.arguments)
+        return self._submit_request(request, target._counter >> ORDER_GROUP_SHIFT, None, None, None)
 
     def _submit_keyed_call(
         self, target: Reference, idempotency_key: str, method: str, arguments: Mapping[str, object]
@@ -296,6 +306,7 @@ class Session:
         idempotency_key: str | None,
         permit: Permit | None,
         chain: Chain | None,
+        on_remote_host: Callable[[int], None] | None = None,
     ) -> Pending:
         operation = request.session
         operation.session.CopyFrom(self._id)
@@ -309,10 +320,12 @@ class Session:
             lane=lane,
             permit=permit,
             chain=chain,
-            save_status=self._save_status,
             trace=trace,
+            on_remote_host=on_remote_host,
         )
-        self._save_status.is_reported = False
+        # The failure of a barrier loses nothing of the application's.
+        if not operation.is_barrier:
+            submission.save_status, self._save_status.is_reported = self._save_status, False
         command_id = command.id
         if idempotency_key is None:
             self._has_numbered_commands = True

@@ -74,11 +74,13 @@ impl TradeWorker {
         let Deployment { options, shape, .. } = *deployment;
         let hubs = map_concurrently(deployment.get_hubs(), async |hub| {
             let roots = map_concurrently(0..shape.sessions_per_hub, async |_| {
-                let pool = SessionPool::with_options(&context.client, context.get_session_options());
+                let pool =
+                    SessionPool::with_options(&context.client, context.get_session_options());
                 let root = match context.options.sessions {
                     SessionPlacement::TargetShard => Root::follow_component(&pool, *hub).await?,
                     SessionPlacement::AnyShard => {
-                        let session = pool.get_session(context.client.get_topology().choose_shard()?).await?;
+                        let session =
+                            pool.get_session(context.client.get_topology().choose_shard()?).await?;
                         Root::Fixed(session.import(Capability::Root(*hub)).await?)
                     }
                 };

@@ -29,7 +29,9 @@ impl Sessions {
     async fn import_root(&self, component: ComponentId) -> Result<Root> {
         Ok(match self {
             Self::Pool(pool) => Root::follow_component(pool, component).await?,
-            Self::Single(session) => Root::Fixed(session.import(Capability::Root(component)).await?),
+            Self::Single(session) => {
+                Root::Fixed(session.import(Capability::Root(component)).await?)
+            }
         })
     }
 }

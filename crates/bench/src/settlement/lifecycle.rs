@@ -96,8 +96,9 @@ async fn terminate_during_trades(controller: &Controller, contract: MemberId) ->
         let [buyer, seller] =
             [index, index + 1].map(|index| layout.get_market_member(contract, Role::Escrow, index));
         let parties = Parties { buyer, seller, contract };
-        trades
-            .push(trader.create_trade(layout, parties, &mut random).submit(&root).record_outcome(context));
+        trades.push(
+            trader.create_trade(layout, parties, &mut random).submit(&root).record_outcome(context),
+        );
     }
     record_termination_request(controller, contract);
     let arguments = json!({"contract": contract, "reason": "terminated by the benchmark"});

@@ -60,8 +60,7 @@ impl CallStream {
     ) -> impl Future<Output = Result<Option<Duration>>> + use<> {
         let is_hub = self.target == HUB;
         let method = if is_hub { "get_member_status" } else { "get_statement" };
-        let reply =
-            root.call(method, &CallArguments { member: is_hub.then_some(account), memo });
+        let reply = root.call(method, &CallArguments { member: is_hub.then_some(account), memo });
         // A call that the client refuses at once is no part of the stream.
         let is_submitted = reply.get_sequence().is_some();
         self.submitted_count.update(|count| count + u32::from(is_submitted));

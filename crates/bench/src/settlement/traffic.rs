@@ -1,7 +1,11 @@
 //! The load. Of all messages, 10% are single calls to the hub, 45% are single calls to escrows and
 //! 45% belong to trades.
 
-use std::{cell::{Cell, RefCell}, collections::BTreeSet, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    rc::Rc,
+};
 
 use anyhow::Result;
 use futures::future::Either;
@@ -87,7 +91,8 @@ impl TrafficWorker {
         random: &mut Random,
     ) -> impl Future<Output = Result<Completion>> + use<> {
         let class = self.classify_target(target);
-        let ((root, stream), memo) = (self.firms.get_stream(account, target).clone(), create_payload(random));
+        let ((root, stream), memo) =
+            (self.firms.get_stream(account, target).clone(), create_payload(random));
         let hosts = self.hosts.clone();
         async move {
             let reply = root.submit(|reference| {

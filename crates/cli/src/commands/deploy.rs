@@ -143,12 +143,13 @@ impl Arguments {
         module: ModuleHash,
     ) -> Result<()> {
         let (name, is_live) = (&self.name, operator.is_live(component).await?);
+        let shard = operator.get_client().find_host(component).await?;
         let status = match is_live {
             true => "is live".to_owned(),
             false => format!("has ended; to create another, pass --replaces {component}"),
         };
         self.upload.output.print_summary(
-            &Report { is_repetition: true, is_live, ..Report::new(name, component, module) },
+            &Report { is_repetition: true, is_live, shard, ..Report::new(name, component, module) },
             format_args!(
                 "Nothing to do: an equal run deployed {name} as {component}, which {status}"
             ),

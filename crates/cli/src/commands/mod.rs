@@ -15,6 +15,7 @@ mod inspect;
 mod lifecycle;
 mod list;
 mod logs;
+mod move_component;
 mod node;
 mod project;
 mod rollout;
@@ -45,6 +46,8 @@ pub enum Command {
     Rollout(rollout::Command),
     /// Rewrite a component's records in their current schema versions
     Migrate(crate::connection::ComponentOptions),
+    /// Move a running component to another shard
+    Move(move_component::Arguments),
     /// Hold a component's queue; no message is lost
     Suspend(crate::connection::ComponentOptions),
     /// Continue deliveries to a suspended component
@@ -106,6 +109,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Rollback(arguments) => upgrade::run_rollback(arguments),
         Command::Rollout(command) => rollout::run(command),
         Command::Migrate(arguments) => lifecycle::run_migrate(arguments),
+        Command::Move(arguments) => move_component::run(arguments),
         Command::Suspend(arguments) => lifecycle::run_suspend(arguments),
         Command::Resume(arguments) => lifecycle::run_resume(arguments),
         Command::Terminate(arguments) => lifecycle::run_terminate(arguments),

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatwork_abi::{
     ModuleHash, Reason, Value,
     services::{
-        self, DeadLetterArguments, KeyArguments, ServiceError, SpawnArguments, SpawnStatus,
-        TerminateArguments, UpgradeArguments, UpgradeOptions, UpgradeReport,
+        self, DeadLetterArguments, KeyArguments, MoveArguments, MoveReport, ServiceError,
+        SpawnArguments, SpawnStatus, TerminateArguments, UpgradeArguments, UpgradeOptions,
+        UpgradeReport,
     },
 };
 use vatwork_types::{
@@ -89,17 +90,9 @@ impl Operator {
         let spawner = self.get_spawner(session).await?;
         let arguments = arguments.encode_arguments(spawner.get_session())?;
         let arguments = SpawnArguments { module, arguments, labels, placement, key };
-        let Spawned { root, admin } = loop {
-            match call_service(&spawner, services::SPAWN, &arguments).await {
-                // The leader of the spawner's shard has yet to receive the map that adds `shard`.
-                Err(Error::Service(ServiceError::UnknownShard { shard }))
-                    if self.has_shard(ShardId(shard)).await? =>
-                {
-                    tokio::time::sleep(MAP_POLL_INTERVAL).await;
-                }
-                result => break result?,
-            }
-        };
+        let Spawned { root, admin } = self
+            .retry_while_map_spreads(|| call_service(&spawner, services::SPAWN, &arguments))
+            .await?;
         Ok(Deployment { component: root.identify().await?, root, admin })
     }
 
@@ -193,6 +186,34 @@ impl Operator {
     /// Once this returns, an upgrade with `key` either is in the component's history or is refused.
     pub async fn cancel_upgrade(&self, component: ComponentId, key: String) -> Result<()> {
         self.call_admin(component, services::CANCEL_UPGRADE, &KeyArguments { key }).await
+    }
+
+    /// Returns once `component` runs in the new shard. After an [`Error::Service`] it runs in the old one.
+    pub async fn move_component(
+        &self,
+        component: ComponentId,
+        arguments: MoveArguments,
+    ) -> Result<MoveReport> {
+        self.retry_while_map_spreads(|| self.call_admin(component, services::MOVE, &arguments))
+            .await
+    }
+
+    /// Repeats `call` while the leader that serves it has yet to receive the map that adds its shard.
+    async fn retry_while_map_spreads<R, F: Future<Output = Result<R>>>(
+        &self,
+        call: impl Fn() -> F,
+    ) -> Result<R> {
+        loop {
+            match call().await {
+                Err(Error::Service(ServiceError::UnknownShard { shard }))
+                    if ShardId(shard) != ShardId::CONTROL
+                        && self.has_shard(ShardId(shard)).await? =>
+                {
+                    tokio::time::sleep(MAP_POLL_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
     }
 
     pub async fn terminate(&self, component: ComponentId, reason: &str) -> Result<()> {

@@ -57,7 +57,8 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
             if error.is_outcome_unknown() {
                 unknown_outcome = Some((target.component, error.clone()));
             }
-            cached_target = Box::pin(targets.replace_target(client, &name, &target, &error)).await?;
+            cached_target =
+                Box::pin(targets.replace_target(client, &name, &target, &error)).await?;
         }
         let component = Box::pin(client.resolve_name(&name)).await?;
         let target = Box::pin(targets.get_or_open_target(client, &name, component)).await?;
@@ -119,7 +120,9 @@ impl Invocation<'_> {
     /// key. Running it is wrong for the former, and the stored outcome is wrong for the latter.
     async fn check_key(&self, name: &str, target: &Target) -> ApiResult<()> {
         let Some(key) = &self.key else { return Ok(()) };
-        let Some((predecessor, _)) = target.keyed_sessions.find_predecessor(self.client, target.host, key).await? else {
+        let Some((predecessor, _)) =
+            target.keyed_sessions.find_predecessor(self.client, target.host, key).await?
+        else {
             return Ok(());
         };
         let message = format!(
@@ -139,7 +142,10 @@ impl Invocation<'_> {
     ) -> Result<(SubmittedCommand, Result<Outcome, Error>), SubmissionFailure> {
         let mut shard = target.host;
         if let Some(key) = &self.key
-            && target.keyed_sessions.is_unclaimed_key(self.client, shard, key, self.times.get_age()).await?
+            && target
+                .keyed_sessions
+                .is_unclaimed_key(self.client, shard, key, self.times.get_age())
+                .await?
         {
             if is_target_cached {
                 Box::pin(target.verify_binding(self.client)).await?;
@@ -148,7 +154,10 @@ impl Invocation<'_> {
         }
         loop {
             shard = match self.submit(target, shard, is_target_cached).await {
-                Err(SubmissionFailure { error: Error::Refused(RequestError::Moved { shard }), .. }) => shard,
+                Err(SubmissionFailure {
+                    error: Error::Refused(RequestError::Moved { shard }),
+                    ..
+                }) => shard,
                 Err(failure) => return Err(failure),
                 Ok(mut command) => match command.wait_for_outcome().await {
                     Err(Error::Refused(RequestError::Moved { shard })) => shard,
@@ -176,7 +185,12 @@ impl Invocation<'_> {
             .clone()
             .try_acquire_many_owned(self.size)
             .or(Err(Error::from(TARGET_FULL)))?;
-        let command = build_invocation(self.is_one_way, root.get_name(), self.method.clone(), self.arguments.clone());
+        let command = build_invocation(
+            self.is_one_way,
+            root.get_name(),
+            self.method.clone(),
+            self.arguments.clone(),
+        );
         let options = RequestOptions {
             is_sequential: true,
             is_target_cached,

@@ -10,7 +10,9 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use vatwork_client::{Cleanup, Client, Error, Operator, Reference, Result, Session, SessionOptions};
+use vatwork_client::{
+    Cleanup, Client, Error, Operator, Reference, Result, Session, SessionOptions,
+};
 use vatwork_types::{
     ComponentId, ShardId,
     inspect::{KeyStatus, Query, Report},
@@ -45,7 +47,8 @@ impl KeyedSessions {
                 session.import(Capability::Root(self.component)).await
             })
         };
-        let home_root = self.home_root.get_or_try_init(|| import_root(self.component.shard)).await?;
+        let home_root =
+            self.home_root.get_or_try_init(|| import_root(self.component.shard)).await?;
         if shard == self.component.shard {
             return Ok(home_root.clone());
         }
@@ -55,7 +58,13 @@ impl KeyedSessions {
 
     /// Whether the home must judge a request with `key` whose first attempt has this `age`, because `host` may not know
     /// of that attempt.
-    pub async fn is_unclaimed_key(&self, client: &Client, host: ShardId, key: &str, age: Duration) -> Result<bool> {
+    pub async fn is_unclaimed_key(
+        &self,
+        client: &Client,
+        host: ShardId,
+        key: &str,
+        age: Duration,
+    ) -> Result<bool> {
         let home = self.component.shard;
         if host == home {
             return Ok(false);
@@ -64,10 +73,15 @@ impl KeyedSessions {
             let session_key = || format_sessionless_key(self.component);
             let query_home = || async {
                 let query = Query::HasUnclaimedKeys { session_key: session_key() };
-                Result::Ok(Operator::new(client).inspect(home, query).await? != Report::HasUnclaimedKeys(false))
+                Result::Ok(
+                    Operator::new(client).inspect(home, query).await?
+                        != Report::HasUnclaimedKeys(false),
+                )
             };
             Ok(*self.has_unclaimed_keys.get_or_try_init(query_home).await?
-                && (age > KEY_RETENTION / 2 || query_key(client, home, session_key(), Some(key.to_owned())).await? == KeyStatus::Stored))
+                && (age > KEY_RETENTION / 2
+                    || query_key(client, home, session_key(), Some(key.to_owned())).await?
+                        == KeyStatus::Stored))
         });
         check.await
     }
@@ -83,7 +97,12 @@ impl KeyedSessions {
     }
 
     /// The session that stores the result of `key`, if any does.
-    pub async fn find_result_session(&self, client: &Client, host: ShardId, key: &str) -> Result<Session> {
+    pub async fn find_result_session(
+        &self,
+        client: &Client,
+        host: ShardId,
+        key: &str,
+    ) -> Result<Session> {
         let (component, shard) = match self.find_predecessor(client, host, key).await? {
             Some(holder) => holder,
             None => {
@@ -105,13 +124,20 @@ pub(super) async fn find_key_shard(
     host: ShardId,
     key: &str,
 ) -> Result<Option<ShardId>> {
-    match Operator::new(client).inspect(host, Query::KeyShard { component, key: key.to_owned() }).await? {
+    match Operator::new(client)
+        .inspect(host, Query::KeyShard { component, key: key.to_owned() })
+        .await?
+    {
         Report::KeyShard(shard) => Ok(shard),
         report => Err(Error::from_unexpected_response(report)),
     }
 }
 
-async fn join_keyed_session(client: &Client, component: ComponentId, shard: ShardId) -> Result<Session> {
+async fn join_keyed_session(
+    client: &Client,
+    component: ComponentId,
+    shard: ShardId,
+) -> Result<Session> {
     let options = SessionOptions {
         shard: Some(shard),
         key: Some(format_sessionless_key(component)),

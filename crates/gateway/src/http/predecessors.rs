@@ -47,7 +47,14 @@ impl Predecessors {
         let key_shard = Box::pin(find_key_shard(client, current, host, key)).await?;
         let query_component = |component: ComponentId| {
             Box::pin(async move {
-                let query_shard = |shard| query_key(client, shard, format_sessionless_key(component), Some(key.to_owned()));
+                let query_shard = |shard| {
+                    query_key(
+                        client,
+                        shard,
+                        format_sessionless_key(component),
+                        Some(key.to_owned()),
+                    )
+                };
                 let status = query_shard(component.shard).await?;
                 if let Some(shard) = key_shard.filter(|shard| *shard != component.shard)
                     && status == KeyStatus::NotStored

@@ -77,9 +77,11 @@ impl Targets {
         let mut cached_target = self.find_cached_target(name);
         while let Some(target) = cached_target {
             match target.verify_binding(client).await {
-                Err(error @ Error::Refused(
-                    RequestError::NotFound { .. } | RequestError::UnknownSession { .. },
-                )) => cached_target = self.replace_target(client, name, &target, &error).await?,
+                Err(
+                    error @ Error::Refused(
+                        RequestError::NotFound { .. } | RequestError::UnknownSession { .. },
+                    ),
+                ) => cached_target = self.replace_target(client, name, &target, &error).await?,
                 result => return result.map(|()| target),
             }
         }
@@ -217,8 +219,7 @@ async fn import_root(
     shard: ShardId,
     component: ComponentId,
 ) -> Result<Reference> {
-    let options =
-        SessionOptions { shard: Some(shard), sheds_load: true, ..Default::default() };
+    let options = SessionOptions { shard: Some(shard), sheds_load: true, ..Default::default() };
     let (mut guard, client) = (cell.clone().lock_owned().await, client.clone());
     // The open outlives a caller that disconnects, so later callers must wait for the same one.
     let task = tokio::spawn(async move {

@@ -131,7 +131,8 @@ impl Kernel {
         module: &Rc<dyn GuestModule>,
         version: Version,
     ) {
-        if matches!(self.store.peek_event(component, lane), Event::Message(message) if message.is_barrier()) {
+        if matches!(self.store.peek_event(component, lane), Event::Message(message) if message.is_barrier())
+        {
             let barrier = self.pop_message(component, lane);
             return self.fulfill_barrier(&barrier);
         }

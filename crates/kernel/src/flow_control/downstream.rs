@@ -23,6 +23,7 @@ use vatwork_types::{MonotonicTime, ShardId, TraceId, overload::Overload};
 use super::{admission::Refusal, pruning::Pruner};
 use crate::{
     identity::{Identity, Sender},
+    storage::routes::Routes,
     tuning::{MAX_REFUSAL_DURATION, ROUTE_LIFETIME},
 };
 
@@ -105,13 +106,16 @@ impl Downstream {
         &mut self,
         (id, session): (TraceId, Sender),
         (target, method): (Identity, &str),
+        routes: &Routes,
         now: MonotonicTime,
     ) -> Trace {
         if self.last_refusal_time.is_some_and(|time| !is_recent(time, now)) {
             *self = Self::default();
         }
         let Identity::Object(object) = target else { return id.into() };
-        let lane = Some(session.holder).filter(|_| target.get_shard() != Some(session.shard));
+        let lane = Some(session.holder).filter(|_| {
+            target.get_component().map(|owner| routes.get_host(owner)) != Some(session.shard)
+        });
         let hash = self
             .last_refusal_time
             .map_or(0, |_| compute_hash((object.owner, method, lane)) as u32 | 1);
@@ -189,8 +193,12 @@ mod tests {
         let session = Sender { shard: ShardId(80), holder: crate::identity::HolderId::KERNEL };
         let call = (Identity::from_root(session.to_component()), "add");
         let hashes = [19_999_999, 20_000_000].map(|time_us| {
-            let trace =
-                downstream.create_trace((TraceId(1), session), call, MonotonicTime(time_us));
+            let trace = downstream.create_trace(
+                (TraceId(1), session),
+                call,
+                &Routes::default(),
+                MonotonicTime(time_us),
+            );
             trace.entry_point.unwrap().hash
         });
         assert!(hashes[0] != 0 && hashes[1] == 0);

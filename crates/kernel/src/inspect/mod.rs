@@ -56,8 +56,12 @@ impl Kernel {
             Query::KeyStatus { session_key, key } => {
                 Report::KeyStatus(self.get_key_status(principal, &session_key, key))
             }
-            Query::KeyShard { component, key } => Report::KeyShard(self.find_key_shard(principal.client, component, &key)),
-            Query::HasUnclaimedKeys { session_key } => Report::HasUnclaimedKeys(self.has_unclaimed_keys(principal, &session_key)),
+            Query::KeyShard { component, key } => {
+                Report::KeyShard(self.find_key_shard(principal.client, component, &key))
+            }
+            Query::HasUnclaimedKeys { session_key } => {
+                Report::HasUnclaimedKeys(self.has_unclaimed_keys(principal, &session_key))
+            }
             Query::UsedKeys { component, after } => {
                 Report::UsedKeys(self.read_key_page(component, after))
             }

@@ -1,5 +1,7 @@
 //! Lists a shard's components. Only a search for all of them reads the table that also holds the exit records.
 
+use std::collections::BTreeSet;
+
 use vatwork_types::{
     ComponentId,
     inspect::{ComponentFilter, ComponentPage, ComponentStatus, ComponentSummary, ExitFilter},
@@ -8,11 +10,11 @@ use vatwork_types::{
 use super::MAX_PAGE_LENGTH;
 use crate::{
     Kernel,
-    identity::HolderId,
+    identity::{HolderId, HolderKind},
     storage::{
-        Key, KeyRange,
+        Key, KeyPart, KeyRange, encode,
         rows::Component,
-        schema::{ComponentKey, DeadLetterKey, LiveComponentKey},
+        schema::{ComponentKey, DeadLetterKey, LiveComponentKey, RouteKey},
     },
 };
 
@@ -105,12 +107,68 @@ impl Kernel {
         }
     }
 
+    /// Reads one interval of this shard's IDs from its components and from its routes. Each component is in exactly one
+    /// of the two at that moment, wherever it moves between pages.
     pub(super) fn search_home(
         &mut self,
         filter: &ComponentFilter,
         cursor: Vec<u8>,
     ) -> ComponentPage {
-        self.search_components(filter, cursor, SEARCH_PAGE_LENGTH)
+        let home = self.shard;
+        if cursor.first() == Some(&DeadLetterKey::TAG) {
+            let mut page = self.search_components(filter, cursor, SEARCH_PAGE_LENGTH);
+            page.components.retain(|summary| summary.component.shard == home);
+            return page;
+        }
+        let after =
+            cursor.get(1..).and_then(|bytes| postcard::from_bytes::<ComponentId>(bytes).ok());
+        let after_holder = after.map(HolderId::from_home);
+        let uses_live_index = filter.exits != ExitFilter::All && self.is_live_index_complete();
+        let (holders, has_more_holders) = match uses_live_index {
+            true => {
+                self.read_keys(HolderKind::Component, after_holder.map(LiveComponentKey), |key| {
+                    key.0
+                })
+            }
+            false => {
+                self.read_keys(HolderKind::Component, after_holder.map(ComponentKey), |key| key.0)
+            }
+        };
+        let hosted = Vec::from_iter(holders.into_iter().map(|holder| holder.to_component(home)));
+        let (routed, has_more_routes) = self.read_keys(home, after.map(RouteKey), |key| key.0);
+        let ends =
+            [hosted.last().filter(|_| has_more_holders), routed.last().filter(|_| has_more_routes)];
+        let end = ends.into_iter().flatten().min().copied();
+        let mut page =
+            ComponentPage { components: Vec::new(), moved_components: Vec::new(), cursor: None };
+        for component in BTreeSet::from_iter(hosted.into_iter().chain(routed)) {
+            match self.find_remote_host(component) {
+                _ if end.is_some_and(|end| component > end) => break,
+                Some(host) => page.moved_components.push((component, host)),
+                None => page.components.extend(self.find_summary(component, filter)),
+            }
+        }
+        page.cursor = match end {
+            Some(end) => Some([vec![RouteKey::TAG], encode(&end)].concat()),
+            None if uses_live_index && filter.exits == ExitFilter::WithDeadLetters => {
+                Some(vec![DeadLetterKey::TAG])
+            }
+            None => None,
+        };
+        page
+    }
+
+    /// One page of the keys with `prefix`, and whether more can follow. Only the last page can be empty.
+    fn read_keys<K: Key, T>(
+        &mut self,
+        prefix: impl KeyPart,
+        after: Option<K>,
+        convert: fn(K) -> T,
+    ) -> (Vec<T>, bool) {
+        let mut range = KeyRange::from_prefix::<K>(prefix);
+        after.into_iter().for_each(|after| range.skip_through(&after.to_bytes()));
+        let page = self.store.scan_page::<K>(&mut range, SEARCH_PAGE_LENGTH);
+        (page.into_iter().map(|(key, _)| convert(key)).collect(), !range.is_empty())
     }
 
     pub(super) fn find_summary(

@@ -124,15 +124,24 @@ impl Kernel {
         Ok(())
     }
 
-    pub(crate) fn find_used_key(&mut self, component: ComponentId, hash: KeyHash) -> Option<UsedKey> {
+    pub(crate) fn find_used_key(
+        &mut self,
+        component: ComponentId,
+        hash: KeyHash,
+    ) -> Option<UsedKey> {
         let scope = self.get_key_scope(component);
         self.store.get(UsedKeyKey(scope, hash)).map(|stored| stored.key)
     }
 
     /// Restarts the retention of a key that the session of `claim` has used.
     fn renew_key(&mut self, component: ComponentId, KeyClaim { hash, key }: KeyClaim) {
-        if let Some(stored) = self.find_used_key(component, hash).filter(|stored| stored.origin == key.origin) {
-            let (scope, key) = (self.get_key_scope(component), UsedKey { unix_time_us: self.now.unix_us, ..stored });
+        if let Some(stored) =
+            self.find_used_key(component, hash).filter(|stored| stored.origin == key.origin)
+        {
+            let (scope, key) = (
+                self.get_key_scope(component),
+                UsedKey { unix_time_us: self.now.unix_us, ..stored },
+            );
             self.store_key(scope, hash, key, get_retention(&key) + MAX_TRANSIT_TIME);
         }
     }

@@ -7,7 +7,10 @@
 
 use vatwork_abi::{
     Value,
-    services::{self, DeadLetterArguments, SpawnArguments, TerminateArguments, UpgradeArguments},
+    services::{
+        self, DeadLetterArguments, MoveArguments, SpawnArguments, TerminateArguments,
+        UpgradeArguments,
+    },
 };
 use vatwork_types::{
     ComponentId, TokenId,
@@ -47,6 +50,11 @@ fn describe_arguments(request: &Message) -> Option<String> {
         services::REDELIVER_DEAD_LETTER | services::DISCARD_DEAD_LETTER => {
             let DeadLetterArguments { sequence } = decode_arguments(request).ok()?;
             format!(" sequence={sequence}")
+        }
+        services::MOVE => {
+            let MoveArguments { shard, max_pause_ms, pin } = decode_arguments(request).ok()?;
+            let max_pause_ms = max_pause_ms.unwrap_or(services::DEFAULT_MAX_PAUSE_MS);
+            format!(" shard={shard} max_pause_ms={max_pause_ms} pin={pin}")
         }
         services::SUSPEND | services::RESUME | services::MIGRATE => String::new(),
         _ => return None,

@@ -82,11 +82,18 @@ impl Kernel {
         Ok(())
     }
 
-    fn describe_refusal(&mut self, session: HolderId, key: &str, refusal: KeyRefusal) -> RequestError {
+    fn describe_refusal(
+        &mut self,
+        session: HolderId,
+        key: &str,
+        refusal: KeyRefusal,
+    ) -> RequestError {
         let (own_shard, session_key) = (self.shard, &self.get_session(session).key);
         match refusal {
             KeyRefusal::Used { session: SessionId { shard, .. }, origin }
-                if shard != own_shard && is_sessionless_key(session_key) && origin == compute_origin(shard, session_key) =>
+                if shard != own_shard
+                    && is_sessionless_key(session_key)
+                    && origin == compute_origin(shard, session_key) =>
             {
                 RequestError::Moved { shard }
             }
@@ -95,7 +102,12 @@ impl Kernel {
     }
 
     /// The shard of the session through which `client` has sent `key` to `component`, outside any namespace.
-    pub(crate) fn find_key_shard(&mut self, client: ClientId, component: ComponentId, key: &str) -> Option<ShardId> {
+    pub(crate) fn find_key_shard(
+        &mut self,
+        client: ClientId,
+        component: ComponentId,
+        key: &str,
+    ) -> Option<ShardId> {
         Some(self.find_used_key(component, compute_key_hash(client, None, key))?.session.shard)
     }
 
@@ -105,9 +117,18 @@ impl Kernel {
     }
 
     /// The command `id` is pending. Returns `None` unless it is a sessionless request with a key.
-    pub(super) fn schedule_claim_renewal(&mut self, session: HolderId, id: &CommandId) -> Option<AlarmHandle> {
-        let key = find_repeatable_key(id).filter(|_| is_sessionless_key(&self.get_session(session).key))?;
-        Some(self.schedule_alarm(session, CLAIM_RENEWAL_INTERVAL, Alarm::RenewClaim(key.to_owned())))
+    pub(super) fn schedule_claim_renewal(
+        &mut self,
+        session: HolderId,
+        id: &CommandId,
+    ) -> Option<AlarmHandle> {
+        let key = find_repeatable_key(id)
+            .filter(|_| is_sessionless_key(&self.get_session(session).key))?;
+        Some(self.schedule_alarm(
+            session,
+            CLAIM_RENEWAL_INTERVAL,
+            Alarm::RenewClaim(key.to_owned()),
+        ))
     }
 
     /// Sends a barrier with a new claim of `key`, whose call is still pending.
@@ -128,7 +149,8 @@ impl Kernel {
             return;
         }
         let (sender, claim) = (self.get_sender(session), self.create_claim(session, &key, 0));
-        let mut barrier = Box::new(Message::new(sender, root, String::new(), Value::null(), Default::default()));
+        let mut barrier =
+            Box::new(Message::new(sender, root, String::new(), Value::null(), Default::default()));
         barrier.payer = Payer::Client(claim.key.client);
         self.attach_reply(&mut barrier, ResolverRole::Barrier);
         let promise = barrier.reply.expect("it was just attached").promise;
@@ -165,7 +187,7 @@ impl Kernel {
         {
             if let Some(pending) = self.take_pending_reply(session, &id) {
                 let error = self.describe_refusal(session, key, refusal);
- self.answer_pending_reply(pending, Response::Refused(error));
+                self.answer_pending_reply(pending, Response::Refused(error));
             }
             self.discard_result(session, id);
         }

@@ -90,7 +90,10 @@ impl Action {
 fn check_barrier(message: &Message) -> Result<(), String> {
     match message.target {
         Identity::Object(_) if message.arguments.slots.is_empty() => Ok(()),
-        _ => Err("a barrier needs an object of a component as its target, and no references".to_owned()),
+        _ => {
+            Err("a barrier needs an object of a component as its target, and no references"
+                .to_owned())
+        }
     }
 }
 
@@ -374,9 +377,9 @@ impl Kernel {
     pub(super) fn has_transit(&self, message: &Message) -> bool {
         match message.target {
             Identity::Promise(_) => true,
-            target => {
-                target.get_component().is_some_and(|owner| self.find_local_holder(owner).is_none() || self.is_route_held(owner))
-            }
+            target => target.get_component().is_some_and(|owner| {
+                self.find_local_holder(owner).is_none() || self.is_route_held(owner)
+            }),
         }
     }
 
@@ -411,8 +414,12 @@ impl Kernel {
             self.check_promise_queue(promise)?;
         }
         let sender = self.get_sender(session);
-        let trace =
-            self.downstream.create_trace((trace, sender), (target, &method), self.now.monotonic);
+        let trace = self.downstream.create_trace(
+            (trace, sender),
+            (target, &method),
+            &self.store.routes,
+            self.now.monotonic,
+        );
         Ok(Box::new(Message::new(sender, target, method, arguments, trace)))
     }
 

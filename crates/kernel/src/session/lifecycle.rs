@@ -23,9 +23,10 @@ use crate::{
         KeyRange,
         rows::{Alarm, CommandResult, CommandState, Session, SessionDetails, Usage},
         schema::{
-            AutomaticCleanupKey, ClaimingSessionKey, ClientSessionKey, ClosingSessionKey, EndedAliasesKey, ExpiredKey,
-            ForcedCloseKey, MinExpiryTimeKey, ResultKey, SessionAliasKey, SessionDetailsKey,
-            SessionIndexKey, SessionKey, SessionOpenersKey, UsageKey,
+            AutomaticCleanupKey, ClaimingSessionKey, ClientSessionKey, ClosingSessionKey,
+            EndedAliasesKey, ExpiredKey, ForcedCloseKey, MinExpiryTimeKey, ResultKey,
+            SessionAliasKey, SessionDetailsKey, SessionIndexKey, SessionKey, SessionOpenersKey,
+            UsageKey,
         },
     },
     transaction::check_limit,

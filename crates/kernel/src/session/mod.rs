@@ -258,7 +258,9 @@ impl Kernel {
     /// Whether the owner of `identity` has terminated, is lost or has moved away. Only its host can tell that it runs.
     fn is_stale_target(&mut self, identity: Identity) -> bool {
         identity.get_component().is_some_and(|owner| {
-            self.find_local_holder(owner).and_then(|owner| self.store.get_live_incarnation(owner)).is_none()
+            self.find_local_holder(owner)
+                .and_then(|owner| self.store.get_live_incarnation(owner))
+                .is_none()
         })
     }
 

@@ -37,7 +37,9 @@ const MAX_EARLIER_ADDRESS_COUNT: usize = 255;
 const WAITER_REFUSAL: RequestError = RequestError::from_overload(Cause::NodeBuffers, 1000);
 
 pub fn create_stale_target_error() -> RequestError {
-    RequestError::NotFound { message: "the cached target has moved, has terminated or is lost".to_owned() }
+    RequestError::NotFound {
+        message: "the cached target has moved, has terminated or is lost".to_owned(),
+    }
 }
 
 fn create_shed_response(overload: Overload) -> Response {
