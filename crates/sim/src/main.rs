@@ -45,6 +45,12 @@ struct Options {
     /// Run only the seeds that take a backup, with a backup token instead of the operator's.
     #[arg(long, conflicts_with = "isolation")]
     backup_token: bool,
+    /// Move components between shards throughout each run.
+    #[arg(long, conflicts_with = "isolation")]
+    moves: bool,
+    /// Run only the seeds that destroy the majority of a group, on a cluster in which some shards survive.
+    #[arg(long, conflicts_with = "isolation")]
+    partial_data_loss: bool,
     /// Check isolation instead: run these offences, or all, beside bystanders.
     #[arg(long, value_name = "OFFENCE", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["trace", "max_failures"])]
     isolation: Option<Vec<Offence>>,
@@ -136,10 +142,14 @@ fn run_on_threads(thread_count: usize, run_thread: impl Fn() + Sync) {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, threads, max_failures, trace, backup_token, isolation, scale } =
-        Options::parse();
-    let options =
-        RunOptions { prints_trace: trace, uses_backup_token: backup_token, ..Default::default() };
+    let arguments = Options::parse();
+    let options = RunOptions {
+        prints_trace: arguments.trace,
+        uses_backup_token: arguments.backup_token,
+        has_partial_data_loss: arguments.partial_data_loss,
+        has_moves: arguments.moves,
+    };
+    let Options { seeds, threads, max_failures, trace, isolation, scale, .. } = arguments;
     let thread_count = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
     if let Some(offences) = isolation {
         let has_passed = run_offences(&offences, seeds, scale.get(), thread_count);

@@ -16,6 +16,7 @@ use crate::{
     faults::add_node,
     invariants::{audit_reference_counts, find_leak, list_stored_messages},
     simulation::{BACKUP_TASK_NAME, Simulation},
+    workload::Workload,
 };
 
 /// Longer than a kernel delays a commit, so a cluster that was idle at two consecutive checks, with
@@ -220,12 +221,18 @@ impl Simulation {
             .map(|statistics| format!("{statistics:?}"))
             .or_else(|| self.find_uncommitted_entries())
             .or_else(|| self.workload.find_outstanding_request())
+            .or_else(|| self.find_unfinished_move())
             .or_else(|| {
                 self.workload
                     .model
                     .find_outstanding_delivery()
                     .filter(|_| !self.workload.has_lost_commits)
             })
+    }
+
+    fn find_unfinished_move(&self) -> Option<String> {
+        let Workload { cluster, scenario, .. } = &self.workload;
+        scenario.has_moves().then(|| audit_reference_counts(cluster).unfinished_moves.pop())?
     }
 
     fn record_statistics(&mut self) {

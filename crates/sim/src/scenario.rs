@@ -52,6 +52,8 @@ pub struct Scenario {
     /// Unlike the operator's token, it is rate-limited.
     pub uses_backup_token: bool,
     pub rollout_step: Option<u32>,
+    /// For each operation, that a move precedes it. 0 unless the run [has moves](Self::add_moves).
+    pub move_probability: f64,
 
     pub session_count: usize,
     /// Also the retention of idempotency keys. A run with a backup has the long one, because a
@@ -121,6 +123,7 @@ impl Scenario {
             backup_step,
             uses_backup_token: false,
             rollout_step,
+            move_probability: 0.0,
             session_count: random.random_range(1..=3),
             idle_timeout_s: if has_expiry {
                 choose_value(random, [1, 1, 3])
@@ -144,12 +147,22 @@ impl Scenario {
         }
     }
 
+    pub fn add_moves(&mut self, random: &mut impl Rng) {
+        self.shard_count = self.shard_count.max(2);
+        self.move_probability = choose_value(random, [0.1, 0.3, 0.8]);
+    }
+
+    pub fn has_moves(&self) -> bool {
+        self.move_probability > 0.0
+    }
+
     /// Another cluster with other faults, for the same programs.
     pub fn generate_restore_target(&self, random: &mut impl Rng) -> Self {
         Self {
             has_terminations: self.has_terminations,
             program: self.program.clone(),
             has_early_faults: random.random(),
+            move_probability: self.move_probability,
             ..Self::generate(random)
         }
     }

@@ -43,6 +43,8 @@ pub struct RunOptions {
     /// The cluster has enough nodes and shards that some survive a data loss, and can have seen the
     /// lost commits. A seed without a data loss is skipped.
     pub has_partial_data_loss: bool,
+    /// Components move between shards throughout the run.
+    pub has_moves: bool,
 }
 
 /// Runs the simulation that `seed` determines, and panics at the first violation.
@@ -74,7 +76,11 @@ fn run_clusters(seed: u64, options: RunOptions) -> RunReport {
         }
         (scenario.node_count, scenario.replica_count, scenario.shard_count) = (6, 3, 4);
     }
+    if options.has_moves {
+        scenario.add_moves(&mut random);
+    }
     let modules = Modules::new(random.random(), scenario.program.clone());
+    modules.recorder.borrow_mut().has_moves = scenario.has_moves();
     let mut first =
         Simulation::new(random.random(), scenario, modules.clone(), MonotonicTime::default());
     first.workload.upload_modules();

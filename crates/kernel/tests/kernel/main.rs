@@ -22,6 +22,7 @@ mod progress;
 mod promise_cycles;
 mod random_faults;
 mod random_guest;
+mod random_moves;
 mod random_order;
 mod rejections;
 mod restore_hooks;

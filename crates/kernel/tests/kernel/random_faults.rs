@@ -14,7 +14,7 @@ use vatwork_abi::{ModuleHash, Reason, services::*};
 use vatwork_kernel::KernelConfig;
 use vatwork_types::{request::*, session::*};
 
-use crate::{pending_commands::PendingCommands, random_guest::*, support::*};
+use crate::{pending_commands::PendingCommands, random_guest::*, random_moves::*, support::*};
 
 const SHARD_COUNT: u32 = 3;
 
@@ -27,6 +27,7 @@ struct Simulation {
     commands: PendingCommands,
     /// False while a shard lacks commits that the others have seen.
     is_consistent: bool,
+    moves: Option<RandomMoves>,
 }
 
 impl Simulation {
@@ -74,7 +75,12 @@ impl Simulation {
             components,
             commands: PendingCommands::default(),
             is_consistent: true,
+            moves: None,
         }
+    }
+
+    fn with_moves(seed: u64) -> Self {
+        Self { moves: Some(RandomMoves::new(seed, 0.01, SHARD_COUNT)), ..Self::new(seed) }
     }
 
     fn submit_random_command(&mut self) {
@@ -124,6 +130,11 @@ impl Simulation {
     }
 
     fn run_random_step(&mut self) {
+        if let Some(moves) = &mut self.moves
+            && let Some((_, command)) = moves.choose_move(&self.components)
+        {
+            self.commands.submit_command(&mut self.client, command);
+        }
         let shard = self.random.random_range(1..=SHARD_COUNT);
         match self.random.random_range(0..400) {
             0 => {
@@ -150,14 +161,14 @@ impl Simulation {
             .iter()
             .for_each(|index| self.client.call_method(self.components[*index].admin, RESUME, ()));
         self.client.run_until_idle_for(Duration::from_secs(11));
-        self.client.audit_state();
+        assert_eq!(self.client.audit_state().unfinished_moves, [""; 0]);
         // A random join can stay incomplete for ever, and then holds proofs, but no timer and no other message.
         let mut shard_held_counts = BTreeMap::new();
         for index in &live_indexes {
             let details = self.client.inspect_owner(self.components[*index].root);
             if let Some(wait) = details.wait {
                 assert!(wait.starts_with("the incomplete join"), "wait={wait}");
-                *shard_held_counts.entry(details.summary.component.shard.0).or_default() +=
+                *shard_held_counts.entry(details.summary.get_host().0).or_default() +=
                     details.summary.queued_event_count;
             }
             // The watcher of a handler that has failed stays with its dead letter.
@@ -226,6 +237,12 @@ impl Simulation {
         }
     }
 
+    fn check_no_refusals(&self) {
+        for shard in 1..=SHARD_COUNT {
+            assert_eq!(self.client.get_statistics(shard).refused_item_count, 0, "shard={shard}");
+        }
+    }
+
     fn check_teardown(&mut self) {
         self.observations.borrow_mut().terminated.extend(0..COMPONENT_COUNT);
         for component in &self.components {
@@ -271,6 +288,22 @@ fn random_programs_keep_every_guarantee_under_faults() {
 }
 
 #[test]
+fn random_programs_keep_every_guarantee_while_components_move() {
+    let mut move_count = 0;
+    for seed in list_seeds() {
+        println!("seed={seed}");
+        let mut simulation = Simulation::with_moves(seed);
+        simulation.run_random_steps(8000);
+        simulation.check_progress();
+        simulation.check_teardown();
+        simulation.check_no_refusals();
+        move_count += count_completed_moves(&simulation.client);
+    }
+    println!("move_count={move_count}");
+    assert!(move_count >= list_seeds().count(), "move_count={move_count}");
+}
+
+#[test]
 fn survivors_keep_every_guarantee_when_other_shards_are_lost_and_replaced() {
     for seed in list_seeds() {
         println!("seed={seed}");
@@ -296,12 +329,6 @@ fn survivors_keep_every_guarantee_when_other_shards_are_lost_and_replaced() {
             !row_counts.contains_key("subscribers")
                 && !row_counts.contains_key("pipelined_messages")
         );
-        assert!(
-            (1..=SHARD_COUNT).all(|shard| simulation
-                .client
-                .get_statistics(shard)
-                .refused_item_count
-                == 0)
-        );
+        simulation.check_no_refusals();
     }
 }

@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use vatwork_abi::{ModuleHash, services::*};
 use vatwork_kernel::KernelConfig;
 
-use crate::{pending_commands::PendingCommands, random_faults::list_seeds, support::*};
+use crate::{pending_commands::PendingCommands, random_faults::list_seeds, random_moves::*, support::*};
 
 const COMPONENT_COUNT: usize = 10;
 /// The components below this index never exit.
@@ -44,7 +44,9 @@ struct Simulation {
     history: Rc<RefCell<History>>,
     module: ModuleHash,
     components: Vec<Spawned>,
+    /// A component that may have moved has a number of its own.
     shards: Vec<u32>,
+    moves: Option<RandomMoves>,
     /// By source and destination, each with its end.
     link_faults: BTreeMap<(u32, u32), (LinkFault, Duration)>,
     /// The probability of each kind of fault in a round.
@@ -101,6 +103,7 @@ impl Simulation {
             module,
             components,
             shards,
+            moves: None,
             link_faults: BTreeMap::new(),
             fault_probability,
             unrelated_frame_count: 0,
@@ -121,6 +124,16 @@ impl Simulation {
             _ => create_call(root, "receive", step),
         };
         self.commands.submit_command(&mut self.client, command);
+    }
+
+    fn submit_random_move(&mut self) {
+        if let Some(moves) = &mut self.moves
+            && let Some((actor, command)) = moves.choose_move(&self.components)
+        {
+            self.shards[actor] = u32::MAX - actor as u32;
+            self.fault_log.push((self.get_time(), format!("move of actor={actor}: {command:?}")));
+            self.commands.submit_command(&mut self.client, command);
+        }
     }
 
     fn inject_faults(&mut self) {
@@ -209,6 +222,7 @@ impl Simulation {
             if self.random.random_bool(0.08) {
                 self.submit_random_command();
             }
+            self.submit_random_move();
             self.inject_faults();
             let time_step = if self.random.random_bool(0.02) { MAX_TIME_STEP } else { ROUND_TIME };
             self.run_round(true, time_step);
@@ -265,9 +279,11 @@ impl Simulation {
     }
 }
 
-fn judge_seed(seed: u64) -> Verdict {
+/// Also returns the number of completed moves.
+fn judge_seed(seed: u64, has_moves: bool) -> (Verdict, usize) {
     let has_unreachable_shard = seed % 2 == 1;
     let mut simulation = Simulation::new(seed, has_unreachable_shard);
+    simulation.moves = has_moves.then(|| RandomMoves::new(seed, 0.1, ACTIVE_SHARD_COUNT));
     println!("seed={seed} shards={:?}", simulation.shards);
     simulation.run_program();
     simulation.drain_program();
@@ -281,16 +297,30 @@ fn judge_seed(seed: u64) -> Verdict {
     let frame_count = simulation.unrelated_frame_count;
     verdict.check_rule(Rule::Locality, frame_count == 0, frame_count, &[]);
     verdict.check_rule(Rule::Completion, simulation.commands.is_empty(), 0, &[]);
-    simulation.client.audit_state();
-    verdict
+    assert_eq!(simulation.client.audit_state().unfinished_moves, [""; 0]);
+    (verdict, count_completed_moves(&simulation.client))
 }
 
 #[test]
 fn random_programs_keep_the_order_of_proofs_and_timers_under_faults() {
+    check_seeds(false);
+}
+
+#[test]
+fn random_programs_keep_the_order_of_proofs_and_timers_while_components_move() {
+    let move_count = check_seeds(true);
+    println!("move_count={move_count}");
+    assert!(move_count >= list_seeds().count(), "move_count={move_count}");
+}
+
+/// Returns the number of completed moves.
+fn check_seeds(has_moves: bool) -> usize {
+    let mut total_move_count = 0;
     let (mut check_counts, mut failed_seeds) =
         (BTreeMap::<_, u64>::new(), BTreeMap::<_, Vec<u64>>::new());
     for seed in list_seeds() {
-        let verdict = judge_seed(seed);
+        let (verdict, move_count) = judge_seed(seed, has_moves);
+        total_move_count += move_count;
         for (rule, count) in verdict.check_counts {
             *check_counts.entry(rule).or_default() += count;
         }
@@ -305,4 +335,5 @@ fn random_programs_keep_the_order_of_proofs_and_timers_under_faults() {
     if list_seeds().count() >= 20 {
         assert_eq!(check_counts.len(), Rule::Locality as usize + 1, "a rule never applied");
     }
+    total_move_count
 }

@@ -1,6 +1,6 @@
 //! Sends requests to nodes, and resends them until they are answered.
 //!
-//! The client has no timeout. By itself it resends only after a route reset or an overload refusal,
+//! The client has no timeout. By itself it resends only after a route reset, a redirection or an overload refusal,
 //! so a test fails if a host drops a request or response without a reset.
 
 use std::{collections::BTreeMap, mem, time::Duration};
@@ -16,6 +16,9 @@ use super::{Cluster, process::Input};
 
 pub const OPERATOR: Principal =
     Principal { token: TokenId(7), client: ClientId(0), is_operator: true };
+
+/// During a move, two shards can name each other as the host.
+const REDIRECTION_DELAY: Duration = Duration::from_millis(10);
 
 /// All maps are keyed by request ID.
 #[derive(Default)]
@@ -58,7 +61,7 @@ impl Client {
         request_id: u64,
         response: Response,
     ) {
-        let Some((start_time, request)) = self.pending_requests.get(&request_id) else { return };
+        let Some((start_time, request)) = self.pending_requests.get_mut(&request_id) else { return };
         match response {
             Response::Accepted { promise, .. } => _ = self.acceptances.insert(request_id, promise),
             Response::Refused(RequestError::OutOfSequence { .. }) => {}
@@ -67,6 +70,11 @@ impl Client {
                 let resend_time = time + Duration::from_millis(retry_after_ms.into());
                 let (node, shard) = (request.reply_to.node, request.body.get_shard());
                 self.schedule_resends(resend_time, node, shard, request_id);
+            }
+            Response::Refused(RequestError::Moved { shard: host }) => {
+                let RequestBody::Shard(shard, _) = &mut request.body else { panic!("{request:?} has moved") };
+                *shard = host;
+                self.resend_times.insert(request_id, time + REDIRECTION_DELAY);
             }
             _ => {
                 self.responses.insert(request_id, (response, time.duration_since(*start_time)));

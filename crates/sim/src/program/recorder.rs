@@ -37,6 +37,8 @@ impl Execution {
 pub struct Recorder {
     /// Once set, no guest causes its own suspension.
     pub are_faults_stopped: bool,
+    /// A move writes the markers in its component's log again.
+    pub has_moves: bool,
     /// Uses of forged names, which are never part of a committed delivery.
     pub forgeries: Vec<vatwork_checker::Event>,
     /// The step of each execution that the model has yet to be told of.
@@ -93,6 +95,10 @@ impl Recorder {
             .filter(|index| *index >= self.first_own_index)
             .collect();
         indexes.sort_unstable();
+        if self.has_moves {
+            indexes.dedup();
+            indexes.retain(|index| self.executions[*index as usize].is_some());
+        }
         indexes.into_iter().map(|index| self.take_execution(index as usize)).collect()
     }
 

@@ -58,6 +58,11 @@ impl Workload {
         if lacks_names {
             self.import_component(session);
         }
+        if self.scenario.has_moves()
+            && self.cluster.random.random_bool(self.scenario.move_probability)
+        {
+            self.move_component(session);
+        }
         operation(self, session)
     }
 
@@ -224,6 +229,16 @@ impl Workload {
         let admin = self.choose_admin(session)?;
         let method = [SUSPEND, RESUME, RESUME, RESUME, MIGRATE].choose(&mut self.cluster.random)?;
         self.submit_call(session, admin, method, Value::null());
+        Some(())
+    }
+
+    /// The model has no shards, so it accepts nothing that a guest could notice of a move.
+    fn move_component(&mut self, session: Actor) -> Option<()> {
+        let (admin, map) = (self.choose_admin(session)?, self.cluster.get_map());
+        let random = &mut self.cluster.random;
+        let shard = map.shards.keys().skip(1).choose(random)?.0;
+        let max_pause_ms = *[None, Some(2000), Some(60_000)].choose(random)?;
+        self.submit_call(session, admin, MOVE, to_value(MoveArguments { shard, max_pause_ms, pin: false }));
         Some(())
     }
 
