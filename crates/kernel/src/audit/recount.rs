@@ -316,7 +316,13 @@ impl<'a, 'm> ShardAuditor<'a, 'm> {
         if !self.graph.is_arriving(self.shard, object) {
             self.graph.add_fact(node, Fact::StoredCount(row.reference_count));
         }
-        self.graph.add_identity_edge(Some(node), row.parent, Identity::Object(object));
+        if row.parent != self.shard {
+            self.graph.add_identity_edge(Some(node), row.parent, Identity::Object(object));
+        } else if (self.graph.live_incarnations.get(&Sender::from_component(object.owner)))
+            .is_some_and(|incarnation| !has_ended(object.name, *incarnation))
+        {
+            self.mismatches.push(format!("{node} is live, but has no parent"));
+        }
     }
 
     /// Either count can be 0 while the other one, or a peer, keeps the row.

@@ -83,11 +83,18 @@ impl Kernel {
     }
 
     fn adjust_remote_object(&mut self, object: ObjectId, delta: i64) {
+        // A record or a message's target can name an object that has ended in another shard, and so has no count.
+        if delta > 0 && self.get_location(object.owner) == self.shard {
+            let row = RemoteObject { reference_count: 0, exported_count: 0, parent: self.shard };
+            self.store.get_slot(RemoteObjectKey(object)).get_or_insert(row);
+        }
         let row = self.store.get_mut(RemoteObjectKey(object)).expect("held object has a row");
         adjust_count(&mut row.reference_count, delta);
         if let RemoteObject { reference_count: 0, parent, .. } = *row {
             self.store.delete(RemoteObjectKey(object));
-            self.send_item(parent, Item::Decrement(Identity::Object(object)));
+            if parent != self.shard {
+                self.send_item(parent, Item::Decrement(Identity::Object(object)));
+            }
         }
     }
 

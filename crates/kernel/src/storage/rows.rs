@@ -207,7 +207,7 @@ pub struct RemoteObject {
     pub reference_count: u64,
     /// The part of `reference_count` that is kept on behalf of other shards.
     pub exported_count: u64,
-    /// The shard that keeps a count on this shard's behalf.
+    /// The shard that keeps a count on this shard's behalf. This shard itself if the object has ended, and none does.
     pub parent: ShardId,
 }
 
