@@ -132,7 +132,12 @@ impl MoveIndex {
                 }
                 continue;
             };
-            for shard in routes.keys().copied().chain([component.shard]).chain(transfer.is_none().then_some(host)) {
+            for shard in routes
+                .keys()
+                .copied()
+                .chain([component.shard])
+                .chain(transfer.is_none().then_some(host))
+            {
                 let route = routes.get(&shard).copied().unwrap_or(Route::from_home(component));
                 let is_correct = match route.is_open() {
                     true => route.host == host && transfer.is_none(),

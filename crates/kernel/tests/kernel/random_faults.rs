@@ -299,8 +299,7 @@ fn random_programs_keep_every_guarantee_while_components_move() {
         simulation.check_no_refusals();
         move_count += count_completed_moves(&simulation.client);
     }
-    println!("move_count={move_count}");
-    assert!(move_count >= list_seeds().count(), "move_count={move_count}");
+    check_move_count(move_count);
 }
 
 #[test]

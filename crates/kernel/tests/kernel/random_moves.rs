@@ -2,10 +2,13 @@
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use vatwork_abi::{codec::{Slot, decode_value}, services::*};
+use vatwork_abi::{
+    codec::{Slot, decode_value},
+    services::*,
+};
 use vatwork_types::{request::Response, session::Command};
 
-use crate::support::*;
+use crate::{random_faults::list_seeds, support::*};
 
 pub struct RandomMoves {
     random: ChaCha8Rng,
@@ -43,4 +46,11 @@ pub fn count_completed_moves(cluster: &Cluster) -> usize {
             if decode_value(value).is_ok_and(|report: MoveReport| report.previous_shard != report.shard))
     };
     cluster.responses.values().flatten().filter(is_move).count()
+}
+
+/// A range of seeds must complete several moves for each.
+pub fn check_move_count(move_count: usize) {
+    println!("move_count={move_count}");
+    let seed_count = list_seeds().count();
+    assert!(seed_count < 20 || move_count >= 5 * seed_count, "move_count={move_count}");
 }

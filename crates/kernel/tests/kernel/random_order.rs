@@ -17,7 +17,9 @@ use rand_chacha::ChaCha8Rng;
 use vatwork_abi::{ModuleHash, services::*};
 use vatwork_kernel::KernelConfig;
 
-use crate::{pending_commands::PendingCommands, random_faults::list_seeds, random_moves::*, support::*};
+use crate::{
+    pending_commands::PendingCommands, random_faults::list_seeds, random_moves::*, support::*,
+};
 
 const COMPONENT_COUNT: usize = 10;
 /// The components below this index never exit.
@@ -309,8 +311,7 @@ fn random_programs_keep_the_order_of_proofs_and_timers_under_faults() {
 #[test]
 fn random_programs_keep_the_order_of_proofs_and_timers_while_components_move() {
     let move_count = check_seeds(true);
-    println!("move_count={move_count}");
-    assert!(move_count >= list_seeds().count(), "move_count={move_count}");
+    check_move_count(move_count);
 }
 
 /// Returns the number of completed moves.

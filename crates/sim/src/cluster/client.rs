@@ -61,7 +61,9 @@ impl Client {
         request_id: u64,
         response: Response,
     ) {
-        let Some((start_time, request)) = self.pending_requests.get_mut(&request_id) else { return };
+        let Some((start_time, request)) = self.pending_requests.get_mut(&request_id) else {
+            return;
+        };
         match response {
             Response::Accepted { promise, .. } => _ = self.acceptances.insert(request_id, promise),
             Response::Refused(RequestError::OutOfSequence { .. }) => {}
@@ -72,7 +74,9 @@ impl Client {
                 self.schedule_resends(resend_time, node, shard, request_id);
             }
             Response::Refused(RequestError::Moved { shard: host }) => {
-                let RequestBody::Shard(shard, _) = &mut request.body else { panic!("{request:?} has moved") };
+                let RequestBody::Shard(shard, _) = &mut request.body else {
+                    panic!("{request:?} has moved")
+                };
                 *shard = host;
                 self.resend_times.insert(request_id, time + REDIRECTION_DELAY);
             }

@@ -238,7 +238,12 @@ impl Workload {
         let random = &mut self.cluster.random;
         let shard = map.shards.keys().skip(1).choose(random)?.0;
         let max_pause_ms = *[None, Some(2000), Some(60_000)].choose(random)?;
-        self.submit_call(session, admin, MOVE, to_value(MoveArguments { shard, max_pause_ms, pin: false }));
+        self.submit_call(
+            session,
+            admin,
+            MOVE,
+            to_value(MoveArguments { shard, max_pause_ms, pin: false }),
+        );
         Some(())
     }
 
