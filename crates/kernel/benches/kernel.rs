@@ -3,6 +3,8 @@
 //! CPU times are real and include the driver and the guests. Latencies are in simulated rounds; in
 //! each round, every shard runs one slice and commits, and every frame arrives.
 
+#[path = "../tests/kernel/images/ledger.rs"]
+mod ledger;
 #[allow(dead_code)]
 #[path = "../tests/kernel/support/mod.rs"]
 mod support;
@@ -18,11 +20,12 @@ use vatwork_types::session::SessionOperation;
 static ALLOCATOR: vatwork_allocator::Jemalloc = vatwork_allocator::Jemalloc;
 
 fn main() {
-    let benchmarks: [(&str, fn()); 4] = [
+    let benchmarks: [(&str, fn()); 5] = [
         ("call", measure_calls),
         ("sweep", measure_sweeps),
         ("storm", measure_storm),
         ("loop", measure_retry_loops),
+        ("move", measure_moves),
     ];
     let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
     for (name, run_benchmark) in benchmarks {
@@ -151,4 +154,95 @@ fn measure_retry_loops() {
             );
         }
     }
+}
+
+/// The times leave out the in-memory commits. They are those of the third move, so the module is present.
+fn measure_moves() {
+    let cases = [
+        ("elements", 8, 16),
+        ("elements", 8192, 16),
+        ("elements", 32_768, 16),
+        ("elements", 1024, 1000),
+        ("elements", 16, 65_000),
+        ("objects", 4096, 0),
+        ("imports", 4096, 0),
+        ("timers", 4096, 0),
+        ("watchers", 4096, 0),
+        ("resolvers", 4096, 0),
+        ("messages", 4096, 0),
+        ("elements", 819_200, 16),
+        ("elements", 102_400, 1000),
+    ];
+    for (kind, count, byte_count) in cases {
+        let mut client = Client::new(3);
+        let module = ledger::register_ledger(&mut client);
+        let [subject, peer]: [Spawned; 2] =
+            [2, 1].map(|shard| from_value(&client.try_spawn(shard, module, ()).unwrap()));
+        let batch_size = count.min(256);
+        if kind == "messages" {
+            client.call_method::<()>(subject.admin, SUSPEND, ());
+        }
+        for _ in 0..count / batch_size {
+            add_rows(&mut client, [subject.root, peer.root], kind, batch_size, byte_count);
+            client.discard_all_results();
+        }
+        let (mut times, mut round_count) = ([Duration::ZERO; 4], 0);
+        for shard in [3, 2, 3] {
+            client.run_for(Duration::from_millis(200));
+            let request_id = client.submit_move(subject.admin, shard, 600_000);
+            (client.traffic, times, round_count) = Default::default();
+            while client.find_final_response(request_id).is_none() {
+                run_timed_round(&mut client, &mut times);
+                round_count += 1;
+            }
+            client.wait_for_move(request_id).unwrap();
+        }
+        println!(
+            "move {kind}={count} record_bytes={byte_count}: export_cpu={:.1?} import_cpu={:.1?} \
+             rounds={round_count} log_bytes={}",
+            times[2], times[3], client.traffic.write_bytes
+        );
+    }
+}
+
+fn add_rows(
+    client: &mut Client,
+    [subject, peer]: [Slot; 2],
+    kind: &str,
+    count: usize,
+    byte_count: usize,
+) {
+    match kind {
+        "elements" => client.call_method(subject, "fill", (count, byte_count)),
+        "objects" => drop(client.call_method::<Vec<Slot>>(subject, "chain", count)),
+        "imports" => {
+            let objects: Vec<Slot> = client.call_method(peer, "chain", count);
+            client.call_method(subject, "keep", objects)
+        }
+        "timers" => client.call_method(subject, "set_timers", vec![1_u64 << 40; count]),
+        "messages" => client.call_method(peer, "send_notes", (subject, 0, count)),
+        _ => {
+            let [caller, target] =
+                if kind == "watchers" { [subject, peer] } else { [peer, subject] };
+            let calls =
+                Calls { target, method: "subscribe".into(), count: count as u64, retry_count: 0 };
+            client.call_method(caller, "call_many", calls)
+        }
+    }
+}
+
+/// Adds each shard's CPU time to the element of `times` with its number.
+fn run_timed_round(cluster: &mut Cluster, times: &mut [Duration]) {
+    for frame in std::mem::take(&mut cluster.frames) {
+        let (start_time, shard) = (Instant::now(), frame.1);
+        cluster.deliver_frame(frame);
+        times[shard as usize] += start_time.elapsed();
+    }
+    for (shard, time) in (0..).zip(times).skip(1) {
+        let start_time = Instant::now();
+        cluster.run_slice(shard);
+        *time += start_time.elapsed();
+        while cluster.commit_batch(shard) {}
+    }
+    cluster.advance_time(ROUND_TIME);
 }

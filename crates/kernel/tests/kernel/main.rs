@@ -12,6 +12,7 @@ mod fair_shares;
 mod flows;
 mod forced_recovery;
 mod garbage_collection;
+mod images;
 mod ingress;
 mod large_values;
 mod lost_shards;

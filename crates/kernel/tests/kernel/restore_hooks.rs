@@ -138,3 +138,28 @@ fn hook_does_not_run_for_a_restore_that_preceded_it() {
     client.run_until_idle();
     assert_eq!(client.audit_state().table_row_counts.get("restore_hooks"), None);
 }
+
+#[test]
+fn move_neither_begins_a_generation_nor_hides_one() {
+    let mut client = Client::new(3);
+    let (module, _) = register_hooked_service(&mut client);
+    let Spawned { root, admin } = spawn_module(&mut client, module);
+    client.call_method::<()>(admin, SUSPEND, ());
+    start_generation(&mut client);
+    for shard in [3, 1, 2, 3] {
+        client.move_component(admin, shard).unwrap();
+        client.call_method::<()>(admin, RESUME, ());
+        client.call_method::<u64>(root, "add", 1);
+        assert_eq!(read_log(&mut client, root), ["Count(1)"]);
+    }
+    let other = spawn_module(&mut client, module);
+    client.move_component(other.admin, 3).unwrap();
+    start_generation(&mut client);
+    client.run_until_idle();
+    assert_eq!(read_log(&mut client, other.root), [""; 0]);
+    client.move_component(other.admin, 2).unwrap();
+    start_generation(&mut client);
+    client.run_until_idle();
+    assert_eq!(read_log(&mut client, other.root), ["Count(3)"]);
+    client.audit_state();
+}

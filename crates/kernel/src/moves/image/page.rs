@@ -15,7 +15,7 @@ use crate::{
     identity::{Identity, Message, PromiseId, Resolver, iter_outcome_slots},
     names::NameOrigin,
     promises::origins::Origin,
-    references::bodies::BodySlot,
+    references::{bodies::BodySlot, is_counted},
     storage::{
         rows::{Component, Entry, Event, Lane, LaneBounds, Referent, StoredDeadLetter, Usage},
         verbatim::EncodedRow,
@@ -24,7 +24,7 @@ use crate::{
     tuning::STEP_BYTES,
 };
 
-/// What a row and each of its slots count as beyond their encoding, for the work of importing them.
+/// What a row and each of its counted slots count as beyond their encoding, for the work of importing them.
 const ROW_BYTES: u64 = 32;
 const SLOT_BYTES: u64 = 256;
 
@@ -171,7 +171,7 @@ impl Kernel {
     pub(super) fn append_row(&mut self, buffer: &mut PageBuffer, row: Row) {
         let previous_count = buffer.page.slots.len();
         row.append_slots(&mut buffer.page.slots);
-        for slot in &buffer.page.slots[previous_count..] {
+        for slot in buffer.page.slots[previous_count..].iter().filter(|slot| is_counted(slot)) {
             buffer.byte_count +=
                 SLOT_BYTES + slot.as_body().map_or(0, |body| body.byte_count.into());
         }

@@ -373,3 +373,40 @@ fn spawn_key_and_scope_outlast_their_component_only_for_the_longest_retention() 
         assert_eq!(counts, [expected_count; 2]);
     }
 }
+
+#[test]
+fn keys_that_are_used_before_and_during_a_move_leave_with_their_component() {
+    for early_count in [0, 3000] {
+        let mut client = Client::new(3);
+        let Spawned { root, admin } = client.spawn_service(2);
+        let component = client.identify_owner(root);
+        let (mut process, process_root) = open_with_root(&mut client, 1, "desk", component);
+        let submit_add = |client: &mut Client, process: &mut Process, root, index: usize| {
+            process.send_command(client, Some(&index.to_string()), create_call(root, "add", 1))
+        };
+        for index in 0..early_count {
+            let request_id = submit_add(&mut client, &mut process, process_root, index);
+            client.wait_for_response(request_id);
+        }
+        let request_id = client.submit_move(admin, 3, 250);
+        let mut key_count = early_count;
+        client.run_round();
+        while client.find_final_response(request_id).is_none() {
+            submit_add(&mut client, &mut process, process_root, key_count);
+            key_count += 1;
+            client.run_round();
+        }
+        client.run_until_idle();
+        assert_eq!(
+            [2, 3].map(|shard| count_rows(&mut client, shard, USED_KEYS_TAG)),
+            [0, key_count]
+        );
+        let (mut process, process_root) = open_with_root(&mut client, 2, "desk", component);
+        for index in (0..key_count).rev().take(100) {
+            let request_id = submit_add(&mut client, &mut process, process_root, index);
+            assert_conflict(client.wait_for_response(request_id));
+        }
+        assert_eq!(client.call_method::<usize>(root, "add", 0), key_count);
+        client.audit_state();
+    }
+}

@@ -1,0 +1,284 @@
+//! The rows of a component survive its move. The session is in shard 1, and most moves go from shard 2 to 3.
+
+mod ledger;
+
+use std::time::Duration;
+
+use ledger::register_ledger;
+use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_kernel::KernelConfig;
+use vatwork_types::{request::Response, session::*};
+
+use crate::{channels::read_log, support::*};
+
+/// With this window, each step of an export waits for a round trip.
+fn create_slow_client() -> Client {
+    Client::with_config(3, KernelConfig { flow_credit_bytes: 1 << 16, ..KernelConfig::default() })
+}
+
+fn spawn_ledgers<const N: usize>(client: &mut Client, shards: [u32; N]) -> [Spawned; N] {
+    let module = register_ledger(client);
+    shards.map(|shard| from_value(&client.try_spawn(shard, module, ()).unwrap()))
+}
+
+#[track_caller]
+fn wait_for_value<T: serde::de::DeserializeOwned>(client: &mut Client, request_id: u64) -> T {
+    match client.wait_for_response(request_id) {
+        Response::Settled(Ok(value)) => from_value(&value),
+        response => panic!("response={response:?}"),
+    }
+}
+
+/// Moves to shard 3, and calls `interfere` after `round_count` rounds. Returns false if the move had ended by then.
+fn move_with_interference(
+    client: &mut Client,
+    admin: Slot,
+    round_count: u32,
+    interfere: impl FnOnce(&mut Client),
+) -> bool {
+    let request_id = client.submit_move(admin, 3, 5000);
+    (0..round_count).for_each(|_| client.run_round());
+    let is_running = client.find_final_response(request_id).is_none();
+    interfere(client);
+    client.wait_for_move(request_id).unwrap();
+    is_running
+}
+
+/// Runs `run_case` for each round of a move, until it returns false.
+fn visit_rounds(min_count: usize, mut run_case: impl FnMut(u32) -> bool) {
+    let count = (0..).take_while(|round_count| {
+        println!("round_count={round_count}");
+        run_case(*round_count)
+    });
+    let count = count.count();
+    assert!(count >= min_count, "the move took only count={count} rounds");
+}
+
+fn crash_leader(client: &mut Client, shard: u32) {
+    client.run_slice(shard);
+    client.restart_leader(shard);
+}
+
+fn count_rows(client: &mut Client, table: &str) -> u64 {
+    client.run_until_idle();
+    client.audit_state().table_row_counts.get(table).copied().unwrap_or(0)
+}
+
+fn release_names(client: &mut Client, slots: &[Slot]) {
+    client.discard_all_results();
+    let names = slots.iter().map(|slot| slot.0).collect();
+    assert_eq!(client.run_command(Command::Release { names }), Response::Done);
+}
+
+#[test]
+fn objects_keep_their_counts_when_either_leader_crashes_and_references_change_in_any_round() {
+    for crashed_shard in [2, 3] {
+        visit_rounds(15, |round_count| {
+            let mut client = create_slow_client();
+            let [ledger, neighbour, host] = spawn_ledgers(&mut client, [2, 2, 3]);
+            let objects: Vec<Slot> = client.call_method(ledger.root, "chain", 600);
+            let imports: Vec<Slot> = client.call_method(host.root, "chain", 50);
+            client.call_method::<()>(ledger.root, "fill", (500, 100));
+            let expected: (u64, u64) = client.call_method(ledger.root, "sum", ());
+            client.call_method::<()>(ledger.root, "keep", &imports);
+            client.call_method::<()>(neighbour.root, "keep", &objects[..400]);
+            client.call_method::<()>(host.root, "keep", &objects[200..500]);
+            let is_running =
+                move_with_interference(&mut client, ledger.admin, round_count, |client| {
+                    client.submit_command(create_call(neighbour.root, "clear", ()));
+                    client.submit_command(create_call(host.root, "keep", &objects[450..]));
+                    crash_leader(client, crashed_shard);
+                });
+            assert_eq!(client.call_method::<(u64, u64)>(ledger.root, "sum", ()), expected);
+            assert_eq!(client.call_method::<u64>(objects[599], "add", 2), 2);
+            assert_eq!(count_rows(&mut client, "own_occurrences"), 0);
+
+            release_names(&mut client, &[objects, imports].concat());
+            for root in [ledger.root, host.root] {
+                client.call_method::<()>(root, "clear", ());
+            }
+            assert_eq!(count_rows(&mut client, "remote_objects"), 0);
+            assert_eq!(client.inspect_owner(ledger.root).tables.durable_object_count, 1);
+            is_running
+        });
+    }
+}
+
+#[test]
+fn abandoned_objects_stay_abandoned_in_every_former_and_later_host() {
+    let mut client = Client::new(3);
+    let [ledger, keepers @ ..] = spawn_ledgers(&mut client, [2, 1, 2, 3]);
+    let (module, mut objects) = (register_ledger(&mut client), Vec::<Slot>::new());
+    for shard in [3, 2, 1, 3, 2] {
+        objects.extend(client.call_method::<Vec<Slot>>(
+            ledger.root,
+            "create",
+            ("transient", 1, ()),
+        ));
+        keepers.iter().for_each(|keeper| client.call_method(keeper.root, "keep", &objects));
+        client.call_method::<UpgradeReport>(ledger.admin, UPGRADE, create_upgrade(module, ()));
+        let live: Vec<Slot> = client.call_method(ledger.root, "create", ("transient", 1, ()));
+        client.move_component(ledger.admin, shard).unwrap();
+        for object in &objects {
+            let reason = client.try_call(*object, "add", 1).unwrap_err().reason;
+            assert!(matches!(reason, Reason::Abandoned { .. }), "reason={reason:?}");
+        }
+        assert_eq!(client.call_method::<u64>(live[0], "add", 1), 1);
+        assert!(!objects.contains(&live[0]));
+        objects.extend(live);
+        assert!(count_rows(&mut client, "remote_objects") > 0);
+    }
+    release_names(&mut client, &objects);
+    keepers.iter().for_each(|keeper| client.call_method(keeper.root, "clear", ()));
+    assert_eq!(count_rows(&mut client, "remote_objects"), 0);
+}
+
+#[test]
+fn inbox_dead_letters_timers_and_joins_continue_whenever_a_leader_crashes() {
+    for crashed_shard in [2, 3] {
+        visit_rounds(15, |round_count| {
+            let mut client = create_slow_client();
+            let [ledger, early, late, _] = spawn_ledgers(&mut client, [2, 1, 2, 3]);
+            let [first, second] =
+                [early, late].map(|peer| client.call_method::<[Slot; 1]>(peer.root, "open", ())[0]);
+            client.call_method::<()>(ledger.root, "fill", (1000, 100));
+            client.call_method::<()>(ledger.root, "join", [first, second]);
+            client.call_method::<()>(ledger.root, "join", [first]);
+            client.call_method::<()>(ledger.root, "set_timers", [4_000_000, 3_000_000]);
+            let send = Command::Send {
+                target: ledger.root.0,
+                method: "fail".into(),
+                arguments: to_value(()),
+            };
+            client.run_command(send);
+            client.call_method::<()>(ledger.admin, SUSPEND, ());
+            client.call_method::<()>(early.root, "settle", 7);
+            client.call_method::<()>(early.root, "send_notes", (ledger.root, 0, 100));
+            let large_call =
+                client.submit_command(create_call(ledger.root, "echo", "x".repeat(100_000)));
+            let is_running =
+                move_with_interference(&mut client, ledger.admin, round_count, |client| {
+                    crash_leader(client, crashed_shard);
+                    client.submit_command(create_call(late.root, "settle", 8));
+                });
+            client.call_method::<()>(ledger.admin, RESUME, ());
+            assert_eq!(wait_for_value::<String>(&mut client, large_call).len(), 100_000);
+            client.run_for(Duration::from_secs(2));
+            let (notes, joins): (Vec<_>, Vec<_>) = read_log(&mut client, ledger.root)
+                .into_iter()
+                .partition(|line| !line.starts_with('['));
+            assert_eq!(notes, Vec::from_iter((0..100).map(|number| number.to_string())));
+            assert_eq!(joins, ["[Some(7)]", "[Some(7), Some(8)]"]);
+            client.run_until_idle();
+            assert_eq!(read_log(&mut client, ledger.root)[102..], ["3000000", "4000000"]);
+            let sequence = client.list_dead_letters(ledger.root)[0].sequence;
+            client.call_method::<()>(
+                ledger.admin,
+                DISCARD_DEAD_LETTER,
+                DeadLetterArguments { sequence },
+            );
+            assert_eq!(
+                count_rows(&mut client, "dead_letters") + count_rows(&mut client, "watchers"),
+                0
+            );
+            is_running
+        });
+    }
+}
+
+#[test]
+fn messages_and_followers_of_a_promise_that_settles_in_any_round_are_served_in_order() {
+    visit_rounds(15, |round_count| {
+        let mut client = create_slow_client();
+        let [ledger, neighbour, decider, target] = spawn_ledgers(&mut client, [2, 2, 2, 1]);
+        let [promise]: [Slot; 1] = client.call_method(decider.root, "open", ());
+        client.call_method::<()>(ledger.root, "fill", (1000, 100));
+        for (sender, start, end) in [(ledger, 0, 200), (neighbour, 1000, 1020), (ledger, 200, 220)]
+        {
+            client.call_method::<()>(sender.root, "send_notes", (promise, start, end));
+        }
+        let followers = [ledger, neighbour, ledger]
+            .map(|follower| client.submit_command(create_call(follower.root, "follow", promise)));
+        client.run_until_idle();
+        let is_running = move_with_interference(&mut client, ledger.admin, round_count, |client| {
+            client.submit_command(create_call(decider.root, "settle", target.root));
+        });
+        for request_id in followers {
+            assert_eq!(wait_for_value::<Slot>(&mut client, request_id), target.root);
+        }
+        client.call_method::<()>(ledger.root, "send_notes", (promise, 220, 230));
+        assert_eq!(count_rows(&mut client, "dependencies"), 0);
+        let numbers =
+            read_log(&mut client, target.root).into_iter().map(|line| line.parse::<u64>().unwrap());
+        let numbers: (Vec<u64>, Vec<u64>) = numbers.partition(|number| *number < 1000);
+        assert_eq!(numbers, ((0..230).collect(), (1000..1020).collect()));
+        is_running
+    });
+}
+
+#[test]
+fn rejected_result_of_a_one_way_message_is_a_dead_letter_in_the_new_host() {
+    let mut client = Client::new(3);
+    let [ledger] = spawn_ledgers(&mut client, [2]);
+    for shard in [3, 1, 2, 3] {
+        let send = Command::Send {
+            target: ledger.root.0,
+            method: "defer".into(),
+            arguments: to_value(()),
+        };
+        client.run_command(send);
+        client.move_component(ledger.admin, shard).unwrap();
+    }
+    client.run_until_idle_for(TREE_IDLE_TIME);
+    client.call_method::<()>(ledger.root, "clear", ());
+    assert_eq!(count_rows(&mut client, "dead_letters"), 4);
+    assert_eq!(client.list_dead_letters(ledger.root).len(), 4);
+}
+
+#[test]
+fn modules_are_copied_once_without_the_registry_and_the_previous_one_still_starts() {
+    const MODULE_BYTES: u64 = 600_000;
+    let mut client = Client::new(3);
+    client.engine.min_module_bytes.set(MODULE_BYTES as usize);
+    let ledgers = spawn_ledgers(&mut client, [2, 2]);
+    let module = register_ledger(&mut client);
+    for ledger in ledgers {
+        client.call_method::<UpgradeReport>(ledger.admin, UPGRADE, create_upgrade(module, ()));
+    }
+    client.is_registry_down = true;
+    client.engine.clear_cache();
+    let written_bytes = ledgers.map(|ledger| {
+        client.traffic = Traffic::default();
+        client.move_component(ledger.admin, 3).unwrap();
+        client.traffic.write_bytes
+    });
+    assert!(written_bytes[0] > 2 * MODULE_BYTES && written_bytes[1] < 10_000, "{written_bytes:?}");
+    client.restart_leader(3);
+    let rollback = UpgradeArguments { module: None, ..create_upgrade(module, ()) };
+    let report: UpgradeReport = client.call_method(ledgers[1].admin, UPGRADE, rollback);
+    assert_eq!((report.previous_module, report.incarnation), (module, 3));
+    assert_eq!(count_rows(&mut client, "components"), 2);
+}
+
+#[test]
+fn large_image_moves_in_bounded_batches_while_both_shards_serve_others() {
+    let mut client = Client::new(3);
+    let [ledger, neighbours @ ..] = spawn_ledgers(&mut client, [2, 2, 3]);
+    (0..20).for_each(|_| client.call_method::<()>(ledger.root, "fill", (1000, 500)));
+    client.run_until_idle();
+    let request_id = client.submit_move(ledger.admin, 3, 5000);
+    let (mut calls, mut max_round_bytes) = (Vec::new(), 0);
+    while client.find_final_response(request_id).is_none() {
+        calls
+            .extend(neighbours.map(|peer| client.submit_command(create_call(peer.root, "add", 1))));
+        client.traffic = Traffic::default();
+        client.run_round();
+        max_round_bytes = client.traffic.write_bytes.max(max_round_bytes);
+        let overdue_calls = &calls[..calls.len().saturating_sub(2 * 8)];
+        assert!(overdue_calls.iter().all(|call| client.find_final_response(*call).is_some()));
+    }
+    assert!(max_round_bytes < 2 << 20, "max_round_bytes={max_round_bytes}");
+    client.wait_for_move(request_id).unwrap();
+    assert_eq!(count_rows(&mut client, "elements"), 20_000);
+    assert!(client.get_shard(2).state.rows.borrow().len() < 100);
+}
