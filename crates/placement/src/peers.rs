@@ -1,0 +1,113 @@
+//! What a shard knows about the others: their loads, and their shares of its traffic.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use vatwork_types::{MonotonicTime, ShardId};
+
+use crate::random::Random;
+
+/// No move takes a shard above this load.
+pub const MAX_ACCEPTING_PERCENT: f32 = 50.0;
+/// A shard accepts no more components than this, or than twice the mean if that is more. Idle components add no load,
+/// so without this limit a hub could attract all of them.
+const MIN_COMPONENT_LIMIT: u32 = 1024;
+/// No move relies on an older report.
+const MAX_REPORT_AGE: Duration = Duration::from_secs(30);
+/// A shard whose report is older than this is assumed to be idle, so that it is asked again.
+const REPORT_LIFETIME: Duration = Duration::from_secs(120);
+/// The shares of the traffic cover about this much of the latest weight.
+const TRAFFIC_WINDOW_WEIGHT: f32 = 1024.0;
+
+/// Every frame carries one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadReport {
+    /// See [`crate::ShardView::get_load_percent`].
+    pub load_percent: u8,
+    /// The components that have had a message recently.
+    pub component_count: u32,
+}
+
+#[derive(Default)]
+pub struct Peers {
+    reports: BTreeMap<ShardId, (LoadReport, MonotonicTime)>,
+    component_count_sum: u64,
+    /// The load that this shard has moved to each other one, which its reports do not show in full yet.
+    added_percents: BTreeMap<ShardId, f32>,
+    /// Includes this shard.
+    traffic_weights: BTreeMap<ShardId, f32>,
+    total_traffic_weight: f32,
+}
+
+impl Peers {
+    pub fn record_report(&mut self, now: MonotonicTime, shard: ShardId, report: LoadReport) {
+        let previous = self.reports.insert(shard, (report, now));
+        self.component_count_sum += u64::from(report.component_count);
+        self.component_count_sum -= previous.map_or(0, |entry| u64::from(entry.0.component_count));
+    }
+
+    pub fn add_traffic(&mut self, shard: ShardId, weight: f32) {
+        *self.traffic_weights.entry(shard).or_default() += weight;
+        self.total_traffic_weight += weight;
+    }
+
+    pub fn add_load(&mut self, shard: ShardId, percent: f32) {
+        *self.added_percents.entry(shard).or_default() += percent;
+    }
+
+    pub fn end_round(&mut self) {
+        self.added_percents.retain(|_, percent| {
+            *percent *= 0.9;
+            *percent > 0.1
+        });
+        if self.total_traffic_weight > 2.0 * TRAFFIC_WINDOW_WEIGHT {
+            let factor = TRAFFIC_WINDOW_WEIGHT / self.total_traffic_weight;
+            self.traffic_weights.values_mut().for_each(|weight| *weight *= factor);
+            self.total_traffic_weight = TRAFFIC_WINDOW_WEIGHT;
+        }
+    }
+
+    /// The share of all components' peers that run in `shard`.
+    pub fn get_traffic_share(&self, shard: ShardId) -> f32 {
+        self.traffic_weights.get(&shard).map_or(0.0, |weight| weight / self.total_traffic_weight)
+    }
+
+    pub fn has_recent_report(&self, now: MonotonicTime, shard: ShardId) -> bool {
+        self.reports.get(&shard).is_some_and(|(_, time)| now < *time + MAX_REPORT_AGE)
+    }
+
+    pub fn estimate_load(&self, now: MonotonicTime, shard: ShardId) -> f32 {
+        let entry = self.reports.get(&shard).filter(|(_, time)| now < *time + REPORT_LIFETIME);
+        entry.map_or(0.0, |(report, _)| f32::from(report.load_percent))
+            + self.added_percents.get(&shard).unwrap_or(&0.0)
+    }
+
+    /// The most components that one of `shard_count` shards accepts. This one has `own_count`, as each one without a
+    /// report is assumed to.
+    pub fn get_component_limit(&self, own_count: u32, shard_count: usize) -> u32 {
+        let other_count = shard_count.saturating_sub(self.reports.len()).max(1) as u64;
+        let count_sum = self.component_count_sum + other_count * u64::from(own_count);
+        MIN_COMPONENT_LIMIT.max((2 * count_sum / (self.reports.len() as u64 + other_count)) as u32)
+    }
+
+    /// Whether `shard` has at most `max_count` components, and can take `added_percent` of load.
+    pub fn has_room(&self, now: MonotonicTime, shard: ShardId, max_count: u32, added_percent: f32) -> bool {
+        self.has_recent_report(now, shard)
+            && self.reports[&shard].0.component_count <= max_count
+            && self.estimate_load(now, shard) + added_percent <= MAX_ACCEPTING_PERCENT
+    }
+
+    /// The least loaded of `shards`. Among equals it prefers a recent report, and otherwise draws one, so that
+    /// several shards do not choose the same.
+    pub fn find_least_loaded(
+        &self,
+        now: MonotonicTime,
+        shards: impl Iterator<Item = ShardId>,
+        random: &mut Random,
+    ) -> Option<ShardId> {
+        shards.min_by_key(|shard| {
+            let is_unknown = !self.has_recent_report(now, *shard);
+            (self.estimate_load(now, *shard) as u32, is_unknown, random.draw_index(u32::MAX))
+        })
+    }
+}
