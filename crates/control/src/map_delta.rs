@@ -36,6 +36,8 @@ pub(crate) enum MapChange {
     FencedShards(NodeId, Option<BTreeSet<ShardId>>),
     PendingRecovery(ShardId, Option<PendingRecovery>),
     TokenExpiry(TokenId, Option<u64>),
+    AutomaticPlacement(Option<bool>),
+    DrainingShard(ShardId, bool),
 }
 
 impl MapChange {
@@ -73,6 +75,10 @@ impl MapChange {
             Self::TokenExpiry(token, time_us) => {
                 set_entry(&mut map.token_expiry_times, token, time_us)
             }
+            Self::AutomaticPlacement(choice) => map.placement.automatic_choice = choice,
+            Self::DrainingShard(shard, is_member) => {
+                set_member(&mut map.placement.draining_shards, shard, is_member)
+            }
             Self::PendingRecovery(shard, recovery) => {
                 set_entry(&mut map.pending_recoveries, shard, recovery)
             }
@@ -93,6 +99,7 @@ impl MapDelta {
         let [base_format, next_format] = [base, next].map(|ClusterMap { format, .. }| {
             MapChange::Format { version: format.version, is_held: format.is_held }
         });
+        let [base_choice, next_choice] = [base, next].map(|map| MapChange::AutomaticPlacement(map.placement.automatic_choice));
         let changes = [MapChange::Header { version, generation, replica_count }]
             .into_iter()
             .chain(diff_entries(&base.nodes, &next.nodes, MapChange::Node))
@@ -132,6 +139,8 @@ impl MapDelta {
                 &next.token_expiry_times,
                 MapChange::TokenExpiry,
             ))
+            .chain((next_choice != base_choice).then_some(next_choice))
+            .chain(diff_members(&base.placement.draining_shards, &next.placement.draining_shards, MapChange::DrainingShard))
             .collect();
         Self { base_version: base.version, changes }
     }

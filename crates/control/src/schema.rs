@@ -148,6 +148,8 @@ pub fn encode_element_suffix(change: &MapChange) -> Vec<u8> {
         MapChange::FencedShards(node, _) => (12, node.0.into()),
         MapChange::PendingRecovery(shard, _) => (13, shard.0.into()),
         MapChange::TokenExpiry(token, _) => (150, token.0),
+        MapChange::AutomaticPlacement(_) => (111, 0),
+        MapChange::DrainingShard(shard, _) => (112, shard.0.into()),
     };
     [&[kind][..], &id.to_be_bytes()].concat()
 }

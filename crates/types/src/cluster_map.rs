@@ -14,6 +14,10 @@ use crate::{
 pub const RECOVERY_VERSION_STEP: u64 = 1 << 40;
 /// The voters of the control group in a cluster with that many nodes, whatever its replica count.
 pub const CONTROL_REPLICA_COUNT: usize = 5;
+/// Automatic placement lets a trade commit once instead of eight times. It is off until moves have passed an
+/// independent fault test under load. Turn it on with `vatwork cluster placement on` where components in different
+/// shards call each other. See `journal/design/automatic-placement.md`.
+pub const IS_PLACEMENT_AUTOMATIC_BY_DEFAULT: bool = false;
 /// Why a node that has reached its cluster is not a member.
 pub const ADMISSION_WAIT_MESSAGE: &str = "the cluster has one node, and admits a second only \
     through `vatwork cluster grow`, which revokes every token";
@@ -51,6 +55,24 @@ pub struct ClusterMap {
     /// The Unix time in microseconds from which each node refuses a token, if it expires.
     #[serde(default)]
     pub token_expiry_times: BTreeMap<TokenId, u64>,
+    #[serde(default)]
+    pub placement: PlacementSettings,
+}
+
+/// Where components may run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacementSettings {
+    /// Whether placement is automatic. `None` until an operator has chosen.
+    pub automatic_choice: Option<bool>,
+    /// Shards that get no further components.
+    pub draining_shards: BTreeSet<ShardId>,
+}
+
+impl PlacementSettings {
+    /// Whether shards move components by themselves, and added nodes get shards.
+    pub fn is_automatic(&self) -> bool {
+        self.automatic_choice.unwrap_or(IS_PLACEMENT_AUTOMATIC_BY_DEFAULT)
+    }
 }
 
 impl ClusterMap {
@@ -90,6 +112,16 @@ impl ClusterMap {
         let members =
             if placement.is_moving() { &placement.previous_replicas } else { &placement.replicas };
         2 * members.difference(&self.down_nodes).count() > members.len()
+    }
+
+    /// The shards that get the components for which none is chosen.
+    pub fn iter_shared_shards(&self) -> impl Iterator<Item = ShardId> {
+        let shards = self.shards.iter().filter(|(shard, placement)| {
+            **shard != ShardId::CONTROL
+                && !placement.is_dedicated
+                && !self.placement.draining_shards.contains(shard)
+        });
+        shards.map(|(&shard, _)| shard)
     }
 
     /// The nodes that can keep replicas, although some may be down.

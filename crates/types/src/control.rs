@@ -181,6 +181,14 @@ pub enum ControlRequest {
     AdmitSecondNode,
     /// Only nodes send this. Like `RecordActions`, but each record names its own token.
     RecordShardActions(ShardActions),
+    SetAutomaticPlacement {
+        is_enabled: bool,
+    },
+    /// Stops or resumes spawns and moves into `shard`. A `Conflict` if no shard would be left for them.
+    SetShardDraining {
+        shard: ShardId,
+        is_draining: bool,
+    },
 }
 
 /// A part of the cluster map that a later request can change back, or whose change can be refused
@@ -191,12 +199,16 @@ pub enum Setting {
     ReplicaCount,
     NodeState(NodeId),
     Token(TokenId),
+    AutomaticPlacement,
+    ShardState(ShardId),
 }
 
 impl ControlRequest {
     pub fn get_setting(&self) -> Option<Setting> {
         match *self {
             Self::HoldVersion { .. } => Some(Setting::VersionHold),
+            Self::SetAutomaticPlacement { .. } => Some(Setting::AutomaticPlacement),
+            Self::SetShardDraining { shard, .. } => Some(Setting::ShardState(shard)),
             Self::SetReplicaCount { .. } => Some(Setting::ReplicaCount),
             Self::SetDraining { node, .. }
             | Self::RemoveNode { node }

@@ -304,6 +304,16 @@ pub struct ShardStatistics {
     pub throttled_message_count: u64,
     /// Channel items that contradicted the shard's state. Each reveals a defect in another node.
     pub refused_item_count: u64,
+    /// Components' messages to objects in this shard, and in others.
+    #[serde(default)]
+    pub local_message_count: u64,
+    #[serde(default)]
+    pub remote_message_count: u64,
+    /// Components that have moved to another shard, and attempts that were aborted.
+    #[serde(default)]
+    pub move_count: u64,
+    #[serde(default)]
+    pub aborted_move_count: u64,
 
     pub queued_event_count: u64,
     pub outbox_row_count: u64,
@@ -311,6 +321,9 @@ pub struct ShardStatistics {
     pub pending_sweep_count: u64,
     /// What each component can use at present. It falls as the replicas' disks fill.
     pub storage_quota_bytes: u64,
+    /// The share of the last few seconds in which the shard was busy.
+    #[serde(default)]
+    pub load_percent: u8,
 }
 
 impl ShardStatistics {

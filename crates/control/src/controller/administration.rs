@@ -58,6 +58,15 @@ impl Controller {
         is_dedicated: bool,
     ) -> Result<ShardId, RequestError> {
         self.check_shard_addition(key)?;
+        let shard = self.allocate_shard(key.as_bytes(), is_dedicated)?;
+        self.record_map_change(
+            context,
+            format!("add shard={shard} key={key:?} is_dedicated={is_dedicated}"),
+        );
+        Ok(shard)
+    }
+
+    pub(super) fn allocate_shard(&mut self, key: &[u8], is_dedicated: bool) -> Result<ShardId, RequestError> {
         if self.map.shards.len() > MAX_SHARD_COUNT as usize {
             let message = format!("the cluster has the maximum shard_count={MAX_SHARD_COUNT}");
             return Err(RequestError::Conflict { message });
@@ -81,11 +90,7 @@ impl Controller {
         })?;
         self.map.shards.insert(shard, placement);
         Table::LastShard.put_row(&mut self.state, &[], &shard);
-        Table::ShardKeys.put_row(&mut self.state, key.as_bytes(), &shard);
-        self.record_map_change(
-            context,
-            format!("add shard={shard} key={key:?} is_dedicated={is_dedicated}"),
-        );
+        Table::ShardKeys.put_row(&mut self.state, key, &shard);
         Ok(shard)
     }
 

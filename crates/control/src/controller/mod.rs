@@ -3,6 +3,7 @@
 mod administration;
 mod audit;
 mod cluster_version;
+mod component_placement;
 mod growth;
 mod names;
 mod recovery;
@@ -14,7 +15,7 @@ mod token_expiry;
 mod tokens;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     sync::Arc,
     time::Duration,
@@ -52,6 +53,7 @@ const GROWTH_VERSION_STEP: u64 = 1 << 32;
 pub struct Controller {
     config: ControlConfig,
     last_initial_shard: ShardId,
+    founders: BTreeSet<NodeId>,
     state: Overlay,
     /// Runs ahead of commit.
     map: ClusterMap,
@@ -123,6 +125,7 @@ impl Controller {
         Self {
             config,
             last_initial_shard: ShardId(bootstrap.shard_count),
+            founders: bootstrap.nodes.keys().copied().collect(),
             state,
             map,
             is_map_dirty: true,
@@ -253,6 +256,8 @@ impl Controller {
             ControlRequest::SetDraining { node, is_draining } => {
                 self.set_draining(context, node, is_draining)?
             }
+            ControlRequest::SetAutomaticPlacement { is_enabled } => self.set_automatic_placement(context, is_enabled),
+            ControlRequest::SetShardDraining { shard, is_draining } => self.set_shard_draining(context, shard, is_draining)?,
             ControlRequest::SetReplicaCount { replica_count } => {
                 self.set_replica_count(context, replica_count)?
             }
@@ -377,6 +382,7 @@ impl LeaderStateMachine for Controller {
                 false => self.apply_report(now, report),
             }
         }
+        self.add_shards_for_new_nodes();
         self.needs_planning = self.update_placements(now);
         self.raise_version();
         self.abandon_blocked_shards();

@@ -30,6 +30,8 @@ impl Controller {
             Some(Setting::ReplicaCount) => vec![1],
             Some(Setting::NodeState(node)) => [&[2][..], &node.0.to_be_bytes()].concat(),
             Some(Setting::Token(token)) => [&[3][..], &token.0.to_be_bytes()].concat(),
+            Some(Setting::AutomaticPlacement) => vec![111],
+            Some(Setting::ShardState(shard)) => [&[112][..], &shard.0.to_be_bytes()].concat(),
             None => {
                 let message = "a sequenced request must change a setting".to_owned();
                 return Err(RequestError::Invalid { message });
@@ -57,6 +59,8 @@ impl Controller {
             ControlRequest::SetReplicaCount { replica_count } => {
                 self.map.replica_count == replica_count
             }
+            ControlRequest::SetAutomaticPlacement { is_enabled } => self.map.placement.automatic_choice == Some(is_enabled),
+            ControlRequest::SetShardDraining { shard, is_draining } => self.map.placement.draining_shards.contains(&shard) == is_draining,
             ControlRequest::SetDraining { node, is_draining } => {
                 self.map.draining_nodes.contains(&node) == is_draining
             }

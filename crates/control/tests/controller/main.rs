@@ -1,6 +1,7 @@
 //! The controller over an in-memory store that commits every batch at once.
 
 mod cluster_version;
+mod component_placement;
 mod fixture;
 mod placement;
 mod requests;

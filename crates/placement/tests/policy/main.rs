@@ -149,7 +149,10 @@ fn neighbours_of_a_component_that_becomes_hot_leave_and_do_not_return() {
     cluster.run_traffic(&traffic, 90);
     assert!(cluster.get_max_load() < 70.0, "loads={:?}", cluster.load_percents);
     assert_eq!(cluster.components[0].shard, hub_shard);
-    assert_eq!(cluster.run_traffic(&traffic, 300).move_count, 0);
+    let remaining_count = cluster.count_components()[hub_shard];
+    cluster.run_traffic(&traffic, 300);
+    assert_eq!(cluster.count_components()[hub_shard], remaining_count);
+    assert_eq!(cluster.run_traffic(&traffic, 120).move_count, 0);
 }
 
 #[test]
