@@ -75,9 +75,12 @@ pub enum Placement<R = Slot> {
     /// The kernel chooses among the shards that are not dedicated.
     #[default]
     Any,
+    /// Automatic placement never moves the component.
     Shard(u32),
     /// The shard of this reference's component, even a dedicated one. The new component does not get the reference.
     Near(R),
+    /// Like `Shard`, but automatic placement may move the component.
+    InitialShard(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

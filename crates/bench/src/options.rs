@@ -92,6 +92,8 @@ pub struct LoadOptions {
     pub warmup: Duration,
     #[command(flatten)]
     pub ramp: Ramp,
+    #[command(flatten)]
+    pub settling: crate::Settling,
     /// Seed of the keys, payloads, send times and faults [default: random]
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,

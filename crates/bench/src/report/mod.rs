@@ -16,7 +16,7 @@ use crate::{
     Interface,
     generator::Measurement,
     report::{disruption::Disruption, resources::ResourceFigures, series::Interval},
-    run::ramp::StepFigures,
+    run::{ramp::StepFigures, settling::SettlingStep},
     workload::{Figures, KeyDistribution, LatencySummary, LoadOptions, SessionPlacement, Workload},
 };
 
@@ -36,6 +36,8 @@ pub struct Report {
     pub(crate) unit_figures: Figures,
     #[serde(flatten)]
     pub(crate) figures: Figures,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) settling: Vec<SettlingStep>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) ramp: Vec<StepFigures>,
     pub(crate) series: Vec<Interval>,
@@ -235,6 +237,7 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let totals = format!("{}\n{}", self.load, self.resources);
         write!(formatter, "{}\n{}", self.settings, totals.replace("message", self.settings.unit))?;
+        self.settling.iter().try_for_each(|step| writeln!(formatter, "{step}"))?;
         self.ramp.iter().try_for_each(|step| writeln!(formatter, "{step}"))?;
         if !self.figures.is_empty() {
             writeln!(formatter, "\nWorkload")?;

@@ -9,6 +9,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream};
 use serde::Serialize;
+use serde_json::json;
 use tokio::time::{sleep, timeout};
 use vatwork_client::{Error, Operator};
 use vatwork_types::{NodeId, ShardId, inspect::ShardStatistics, status::NodeStatus};
@@ -34,7 +35,7 @@ impl<K: Ord, T: Clone + Default> Readings<K, T> {
         self.0.entry(key).or_insert((first, T::default())).1 = reading;
     }
 
-    fn sum_increases(&self, select: fn(&T) -> u64) -> Option<u64> {
+    fn sum_increases(&self, select: impl Fn(&T) -> u64) -> Option<u64> {
         let increases =
             self.0.values().map(|(first, last)| select(last).saturating_sub(select(first)));
         increases.reduce(u64::saturating_add)
@@ -66,6 +67,16 @@ pub(crate) struct ResourceFigures {
     /// Method deliveries as the kernels counted them, components' retries included.
     kernel_message_count: Option<u64>,
     notification_count: Option<u64>,
+    #[serde(flatten)]
+    pub placement: PlacementFigures,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct PlacementFigures {
+    pub move_count: Option<u64>,
+    aborted_move_count: Option<u64>,
+    /// Of the messages between components, those that stayed in one shard.
+    local_fraction: Option<f64>,
 }
 
 impl ResourceUsage {
@@ -145,7 +156,7 @@ impl ResourceUsage {
 
     pub fn compute_figures(&self, timeline: &Timeline) -> ResourceFigures {
         let (_, message_count) = timeline.count_completions();
-        let compute_ratio = |select| {
+        let compute_ratio = |select: fn(&NodeStatus) -> u64| {
             let total = self.processes.sum_increases(select).filter(|_| message_count > 0)?;
             Some(round_figure(total as f64 / message_count as f64))
         };
@@ -162,7 +173,33 @@ impl ResourceUsage {
             notification_count: self
                 .kernels
                 .sum_increases(|statistics| statistics.notification_count),
+            placement: self.compute_placement_figures(),
         }
+    }
+
+    pub fn compute_placement_figures(&self) -> PlacementFigures {
+        // This file is also compiled in the tree of release 0.3, whose type lacks these fields.
+        let sum_field = |name: &str| {
+            self.kernels.sum_increases(|statistics| json!(statistics)[name].as_u64().unwrap_or(0))
+        };
+        let [local_count, remote_count] = ["local_message_count", "remote_message_count"]
+            .map(|name| sum_field(name).unwrap_or(0) as f64);
+        PlacementFigures {
+            move_count: sum_field("move_count"),
+            aborted_move_count: sum_field("aborted_move_count"),
+            local_fraction: Some((1e4 * local_count / (local_count + remote_count)).round() / 1e4)
+                .filter(|fraction| fraction.is_finite()),
+        }
+    }
+}
+
+impl fmt::Display for PlacementFigures {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [move_count, aborted_count] = [self.move_count, self.aborted_move_count].map(Option::unwrap_or_default);
+        write!(formatter, "{move_count} moves, {aborted_count} aborted")?;
+        self.local_fraction.iter().try_for_each(|fraction| {
+            write!(formatter, ", {:.1}% of components' messages local", 100.0 * fraction)
+        })
     }
 }
 
@@ -182,7 +219,9 @@ impl fmt::Display for ResourceFigures {
         writeln!(
             formatter,
             "Per message {cpu_us:.1} us of CPU, {packets:.3} packets, {fsyncs:.3} fsyncs, \
-             {log_bytes:.0} log bytes (all nodes)\nPeak RSS    {peak_rss_mb:.0} MB (largest node)"
+             {log_bytes:.0} log bytes (all nodes)\nPeak RSS    {peak_rss_mb:.0} MB (largest node)\n\
+             Placement   {}",
+            self.placement
         )
     }
 }

@@ -19,6 +19,7 @@ use crate::{
         load_token::LoadToken,
         ramp::{RampResult, StepFigures},
         remote_generators::RemoteGenerators,
+        settling::{SettlingResult, SettlingStep},
         spare_shards::choose_spare_shards,
         target::LocalTarget,
         worker_pool::WorkerPool,
@@ -57,6 +58,7 @@ impl<W: Workload> Coordinator<'_, W> {
             context.spare_shards = choose_spare_shards(&context.client.get_topology())?.into();
         }
         let context = &context;
+        context.options.settling.apply_switch(context).await?;
         let (deployment, mut controller) =
             run_phase("deployment", context, workload.deploy(context)).await?;
         let deployment = Arc::new(deployment);
@@ -72,8 +74,8 @@ impl<W: Workload> Coordinator<'_, W> {
             None => RemoteGenerators::default(),
         };
         ResourceUsage::connect_to_nodes(context).await;
-        let (schedule, ramp) = warm_up(context, &mut pool, &mut remotes).await?;
-        let start_us = schedule.measurement_start_us + ramp.get_duration_us();
+        let (schedule, settling, ramp) = warm_up(context, &mut pool, &mut remotes).await?;
+        let start_us = schedule.measurement_start_us + settling.get_duration_us() + ramp.get_duration_us();
         let scenario = workload.run_scenario(context, &deployment, &mut controller);
         let period = self.run_measured_period(context, start_us, scenario, &pool, &mut remotes);
         let (usage, scenario_result) = tokio::select! {
@@ -86,6 +88,7 @@ impl<W: Workload> Coordinator<'_, W> {
         let mut measurement = pool.collect_measurements(schedule).await?;
         let remote_histories = remotes.collect_results(&mut measurement, self.directory).await?;
         // The workload's figures must not include the steps.
+        let settling = settling.take_steps(&mut measurement.timeline, &self.list_class_names());
         let steps = ramp.take_steps(&mut measurement.timeline, &self.list_class_names());
         let figures = run_phase("audit", context, async {
             // The audit would wait for a cluster that has stopped answering.
@@ -100,7 +103,7 @@ impl<W: Workload> Coordinator<'_, W> {
         let checker = check_history(File::open(history.finish(remote_histories)?)?)?;
         self.create_report(
             context,
-            (measurement, steps, ramp.measured_rate),
+            (measurement, settling, steps, ramp.measured_rate),
             &usage,
             scenario_result.and(figures),
             checker,
@@ -138,7 +141,7 @@ impl<W: Workload> Coordinator<'_, W> {
     fn create_report(
         &self,
         context: &Context,
-        (mut measurement, ramp, rate): (Measurement, Vec<StepFigures>, Option<f64>),
+        (mut measurement, settling, ramp, rate): (Measurement, Vec<SettlingStep>, Vec<StepFigures>, Option<f64>),
         usage: &ResourceUsage,
         figures: Result<Figures>,
         checker: CheckReport,
@@ -171,6 +174,7 @@ impl<W: Workload> Coordinator<'_, W> {
             series: compute_series(timeline, &all_classes, &usage.memory_samples),
             load,
             figures: figures.unwrap_or_default(),
+            settling,
             ramp,
             disruptions: find_disruptions(timeline, &all_classes, markers),
             violation_count,
@@ -185,31 +189,34 @@ async fn warm_up(
     context: &Context,
     pool: &mut WorkerPool,
     remotes: &mut RemoteGenerators,
-) -> Result<(Schedule, RampResult)> {
+) -> Result<(Schedule, SettlingResult, RampResult)> {
     context.report_progress("Warming up");
     let warmup_start_us = context.clock.get_time_us() + START_DELAY_US;
     let measurement_start_us = warmup_start_us + context.options.warmup.as_micros() as u64;
     let schedule = Schedule { warmup_start_us, measurement_start_us };
     pool.start_load(schedule);
     remotes.start_load(schedule).await?;
-    let LoadOptions { ramp, rate: full_rate, .. } = &*context.options;
+    let LoadOptions { ramp, settling, rate: full_rate, .. } = &*context.options;
     let mut set_rate = async |rate: Option<f64>, is_ramping| {
         let factor = rate.zip(*full_rate).map_or(1.0, |(rate, full_rate)| rate / full_rate);
         remotes.send_command(&pool.state, LoadCommand::SetRate { factor, is_ramping }).await?;
         anyhow::Ok(pool.state.take_step_counts())
     };
-    set_rate(ramp.rates.first().copied(), !ramp.rates.is_empty()).await?;
+    let has_steps = !ramp.rates.is_empty() || !settling.max_settling_time.is_zero();
+    set_rate(ramp.rates.first().copied(), has_steps).await?;
     context.clock.sleep_until(measurement_start_us).await;
+    let settling = settling.run_steps(context, measurement_start_us).await;
+    let ramp_start_us = measurement_start_us + settling.get_duration_us();
     let run_step = async |rate, end_offset_us| {
         set_rate(Some(rate), true).await?;
-        context.clock.sleep_until(measurement_start_us + end_offset_us).await;
+        context.clock.sleep_until(ramp_start_us + end_offset_us).await;
         let counts = set_rate(Some(rate), true).await?;
         context.report_progress(ramp.describe_step(rate, counts));
         Ok(counts)
     };
     let result = ramp.run_steps(*full_rate, run_step).await?;
     set_rate(result.measured_rate, false).await?;
-    Ok((schedule, result))
+    Ok((schedule, settling, result))
 }
 
 async fn run_phase<T>(

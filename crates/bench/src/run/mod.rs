@@ -7,6 +7,7 @@ mod load_token;
 pub mod progress;
 pub mod ramp;
 mod remote_generators;
+pub mod settling;
 mod spare_shards;
 mod target;
 mod worker_pool;

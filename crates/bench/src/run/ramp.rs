@@ -37,12 +37,13 @@ pub struct Ramp {
 
 #[derive(Debug, Serialize)]
 pub(crate) struct StepFigures {
-    offered_messages_per_second: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    offered_messages_per_second: Option<f64>,
     messages_per_second: f64,
     /// Over all classes.
     #[serde(flatten)]
     latency: Option<LatencySummary>,
-    classes: BTreeMap<&'static str, LatencySummary>,
+    pub classes: BTreeMap<&'static str, LatencySummary>,
 }
 
 /// The rates that were offered.
@@ -111,25 +112,27 @@ impl RampResult {
         timeline: &mut Timeline,
         class_names: &[&'static str],
     ) -> Vec<StepFigures> {
-        let all_classes: Vec<_> = (0..class_names.len()).collect();
-        let take_step = |&offered_messages_per_second| {
-            let step = timeline.take_prefix(self.step_us);
-            let (_, message_count) = step.count_completions();
-            let rate = message_count as f64 * 1e6 / self.step_us as f64;
-            StepFigures {
-                offered_messages_per_second,
-                messages_per_second: round_figure(rate),
-                latency: step.summarize(&all_classes, step.get_range_us()),
-                classes: step.summarize_classes(class_names),
-            }
-        };
+        let take_step = |&rate| StepFigures::new(&timeline.take_prefix(self.step_us), self.step_us, Some(rate), class_names);
         self.step_rates.iter().map(take_step).collect()
+    }
+}
+
+impl StepFigures {
+    pub fn new(step: &Timeline, step_us: u64, offered_messages_per_second: Option<f64>, class_names: &[&'static str]) -> Self {
+        let all_classes: Vec<_> = (0..class_names.len()).collect();
+        let (_, message_count) = step.count_completions();
+        Self {
+            offered_messages_per_second,
+            messages_per_second: round_figure(message_count as f64 * 1e6 / step_us as f64),
+            latency: step.summarize(&all_classes, step.get_range_us()),
+            classes: step.summarize_classes(class_names),
+        }
     }
 }
 
 impl fmt::Display for StepFigures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (completed, offered) = (self.messages_per_second, self.offered_messages_per_second);
+        let (completed, offered) = (self.messages_per_second, self.offered_messages_per_second.unwrap_or_default());
         write!(formatter, "Ramp        {completed:.0} of {offered:.0} messages/s, p99 in ms:")?;
         for (name, latency) in &self.classes {
             write!(formatter, " {name}={:.1}", latency.p99_ms)?;

@@ -116,8 +116,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let session = operator.get_pool().get_session(shard).await?;
         let start_arguments =
             EncodedArguments(input::resolve_references(operator, &session, start_arguments).await?);
-        let options =
-            SpawnOptions { labels, placement: Placement::Shard(shard.0), session: Some(session) };
+        let placement = arguments.shard.map_or(Placement::InitialShard(shard.0), Placement::Shard);
+        let options = SpawnOptions { labels, placement, session: Some(session) };
         match operator.deploy_once(identity, module, &start_arguments, options).await? {
             DeploymentOutcome::Created(Deployment { component, .. }) => {
                 upload.output.print_summary(

@@ -94,7 +94,11 @@ impl Operator {
         if let Some(predecessor) = identity.replaces {
             self.inherit_keys(predecessor, shard, &reservation.spawn_key).await?;
         }
-        let options = SpawnOptions { placement: Placement::Shard(shard.0), ..options };
+        let placement = match options.placement {
+            Placement::Shard(_) => options.placement,
+            _ => Placement::InitialShard(shard.0),
+        };
+        let options = SpawnOptions { placement, ..options };
         let spawn_key = Some(reservation.spawn_key.clone());
         let result = self.spawn_with_key(module, arguments, options, spawn_key).await;
         match &result {

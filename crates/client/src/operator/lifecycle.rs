@@ -12,6 +12,7 @@ use vatwork_abi::{
     },
 };
 use vatwork_types::{
+    format::FormatVersion,
     ComponentId, ShardId, inspect::ComponentStatus, request::RequestError, session::Capability,
 };
 
@@ -20,7 +21,7 @@ use crate::{Error, NoArguments, Reference, Result, Session};
 
 const SPAWN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The shard of a new component: `Any`, `Shard(number)` or `Near(component)`.
+/// The shard of a new component: `Any`, `Shard(number)`, `InitialShard(number)` or `Near(component)`.
 pub type Placement = services::Placement<ComponentId>;
 
 #[derive(Clone, Debug, Default)]
@@ -84,7 +85,14 @@ impl Operator {
             admin: Reference,
         }
         let placement = match self.resolve_placement(placement).await? {
-            Some(shard) => services::Placement::Shard(shard.0),
+            // Nodes before format version 4 move nothing, and do not know `InitialShard`.
+            Some(shard)
+                if matches!(placement, Placement::Shard(_))
+                    || self.get_cluster_map().await?.format.version < FormatVersion::V4 =>
+            {
+                services::Placement::Shard(shard.0)
+            }
+            Some(shard) => services::Placement::InitialShard(shard.0),
             None => services::Placement::Any,
         };
         let spawner = self.get_spawner(session).await?;
@@ -100,7 +108,7 @@ impl Operator {
     pub async fn resolve_placement(&self, placement: Placement) -> Result<Option<ShardId>> {
         Ok(match placement {
             Placement::Any => None,
-            Placement::Shard(shard) => Some(ShardId(shard)),
+            Placement::Shard(shard) | Placement::InitialShard(shard) => Some(ShardId(shard)),
             Placement::Near(component) => {
                 Some(self.get_component(component).await?.summary.get_host())
             }
