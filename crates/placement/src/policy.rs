@@ -153,7 +153,9 @@ impl Policy {
         let index = proposals.iter().position(|proposal| self.is_valid(now, proposal, view));
         let examined = proposals.iter().take(index.map_or(usize::MAX, |index| index + 1));
         let requests = Vec::from_iter(examined.map(|proposal| proposal.request));
-        requests.iter().for_each(|request| drop(self.proposals.remove(&request.component)));
+        for request in &requests {
+ self.proposals.remove(&request.component);
+}
         let request = requests[index?];
         self.peers.add_load(request.destination, view.get_cpu_percent(request.component));
         self.move_start = Some((request.component, now));

@@ -63,6 +63,7 @@ impl SpawnerRef {
         let placement = match placement {
             Placement::Any => services::Placement::Any,
             Placement::Shard(shard) => services::Placement::Shard(shard),
+            Placement::InitialShard(shard) => services::Placement::InitialShard(shard),
             Placement::Near(reference) => {
                 services::Placement::Near(Slot(reference.get_local_name()))
             }

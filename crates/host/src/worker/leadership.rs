@@ -131,6 +131,7 @@ impl Worker {
 pub(super) fn set_kernel_shards(kernel: &mut Kernel, map: &ClusterMap, config: &HostConfig) {
     let shards = map.shards.iter().filter(|(shard, _)| is_permanent(**shard, map, config));
     kernel.set_shards(shards.map(|(&shard, placement)| (shard, placement.is_dedicated)));
+    kernel.set_placement_settings(&map.placement);
     let down_shards = map.shards.iter().filter(|(_, placement)| !map.has_quorum(placement));
     kernel.set_down_shards(down_shards.map(|(&shard, _)| shard));
     kernel.set_tokens(map);

@@ -8,36 +8,43 @@ use crate::{Kernel, scheduler::WorkClass};
 
 /// A shard with this load has a backlog that it does not clear.
 pub const OVERLOAD_PERCENT: u8 = 90;
-/// The time constant of the moving average.
-const AVERAGING_TIME_US: f64 = 200_000.0;
+/// The time constants of the moving averages: for placing spawns, and for moving components.
+const AVERAGING_TIMES_US: [f64; 2] = [200_000.0, 5_000_000.0];
 
 /// The share of the recent time in which the shard ran, or waited for its thread with foreground work.
 #[derive(Default)]
 pub struct ShardLoad {
-    /// The average until `slice_time`, from 0 to 1.
-    busy_share: f64,
+    /// The averages until `slice_time`, from 0 to 1.
+    busy_shares: [f64; 2],
     slice_time: MonotonicTime,
     /// The cost of the slice at `slice_time`. `Duration::MAX` if it left foreground work.
     busy_time: Duration,
 }
 
 impl ShardLoad {
-    fn get_busy_share(&self, now: MonotonicTime) -> f64 {
+    fn get_busy_shares(&self, now: MonotonicTime) -> [f64; 2] {
         let elapsed = now.duration_since(self.slice_time);
         let (elapsed_us, busy_us) = (elapsed.as_micros(), elapsed.min(self.busy_time).as_micros());
-        (self.busy_share * AVERAGING_TIME_US + busy_us as f64)
-            / (AVERAGING_TIME_US + elapsed_us as f64)
+        std::array::from_fn(|index| {
+            let time_us = AVERAGING_TIMES_US[index];
+            (self.busy_shares[index] * time_us + busy_us as f64) / (time_us + elapsed_us as f64)
+        })
     }
 
     fn record_slice(&mut self, now: MonotonicTime, busy_time: Duration) {
-        *self = Self { busy_share: self.get_busy_share(now), slice_time: now, busy_time };
+        *self = Self { busy_shares: self.get_busy_shares(now), slice_time: now, busy_time };
     }
 }
 
 impl Kernel {
     /// From 0 to 100.
     pub(crate) fn get_load_percent(&self) -> u8 {
-        (100.0 * self.admission.shard_load.get_busy_share(self.now.monotonic)) as u8
+        (100.0 * self.admission.shard_load.get_busy_shares(self.now.monotonic)[0]) as u8
+    }
+
+    /// Like [`Self::get_load_percent`], over several seconds.
+    pub(crate) fn get_sustained_load_percent(&self) -> u8 {
+        (100.0 * self.admission.shard_load.get_busy_shares(self.now.monotonic)[1]) as u8
     }
 
     pub(crate) fn record_slice_load(&mut self, cost: Duration) {
@@ -60,7 +67,7 @@ mod tests {
                     load.record_slice(now, busy_time);
                     now = now + Duration::from_millis(1);
                 }
-                (100.0 * load.get_busy_share(now)).round()
+                (100.0 * load.get_busy_shares(now)[0]).round()
             });
         assert_eq!(percents, [30.0, 100.0, 0.0]);
     }

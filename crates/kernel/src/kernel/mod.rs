@@ -271,6 +271,7 @@ impl Kernel {
             outbox_row_count: self.channels.count_unacknowledged_items(),
             pending_sweep_count: self.sweeper.get_job_count() + self.garbage.len(),
             storage_quota_bytes: self.get_shard_quota(),
+            load_percent: self.get_sustained_load_percent(),
             ..self.statistics.clone()
         }
     }

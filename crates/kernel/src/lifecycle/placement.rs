@@ -18,12 +18,13 @@ use std::{
 use lifetimes::{Lifetimes, ModuleTag};
 use rustc_hash::FxHashMap;
 use vatwork_abi::ModuleHash;
-use vatwork_types::{MonotonicTime, ShardId};
+use vatwork_types::{MonotonicTime, ShardId, cluster_map::PlacementSettings};
 
 use crate::{
     Kernel,
     flow_control::shard_load::OVERLOAD_PERCENT,
     identity::{HolderId, Identity, Message},
+    storage::schema::PinnedComponentKey,
 };
 
 /// A shard reports full load while a spawn has waited there for this long, as for its module or for disk space.
@@ -47,8 +48,9 @@ struct LoadReport {
 #[derive(Default)]
 pub struct Placer {
     all_shards: BTreeSet<ShardId>,
-    /// The shards that are not dedicated, in order.
+    /// The shards that are neither dedicated nor draining, in order.
     shared_shards: Vec<ShardId>,
+    draining_shards: BTreeSet<ShardId>,
     /// The shards without a majority, according to the cluster map.
     down_shards: BTreeSet<ShardId>,
     /// The last turn of long-lived and of short-lived children. With one counter, a fixed ratio of the two could
@@ -70,6 +72,10 @@ impl Placer {
         &self.all_shards
     }
 
+    pub fn is_draining(&self, shard: ShardId) -> bool {
+        self.draining_shards.contains(&shard)
+    }
+
     fn get_turn_shard(&self, turn: usize) -> ShardId {
         self.shared_shards[turn % self.shared_shards.len()]
     }
@@ -84,6 +90,13 @@ impl Kernel {
         placer.all_shards = shards.keys().copied().collect();
         shards.retain(|_, is_dedicated| !*is_dedicated);
         placer.shared_shards = shards.into_keys().collect();
+    }
+
+    /// Must follow each [`Self::set_shards`], unless `settings` are the default ones.
+    pub fn set_placement_settings(&mut self, settings: &PlacementSettings) {
+        let placer = &mut self.lifecycle.placer;
+        placer.draining_shards.clone_from(&settings.draining_shards);
+        placer.shared_shards.retain(|shard| !settings.draining_shards.contains(shard));
     }
 
     /// Sets the shards that have no majority according to the cluster map, so that no spawn has to discover that.
@@ -117,7 +130,21 @@ impl Kernel {
         self.lifecycle.placer.lifetimes.record_arrival(component, source, self.now.monotonic);
     }
 
-    pub(super) fn report_early_exit(&mut self, component: HolderId, module: ModuleHash) {
+    /// Automatic placement does not move a pinned component.
+    pub(crate) fn set_pinned(&mut self, component: HolderId, is_pinned: bool) {
+        match is_pinned {
+            true => *self.store.get_slot(PinnedComponentKey(component)) = Some(()),
+            false => _ = self.store.remove(PinnedComponentKey(component)),
+        }
+    }
+
+    /// `component` has terminated.
+    pub(super) fn end_placement(&mut self, component: HolderId, module: ModuleHash) {
+        self.set_pinned(component, false);
+        self.report_early_exit(component, module);
+    }
+
+    fn report_early_exit(&mut self, component: HolderId, module: ModuleHash) {
         let now = self.now.monotonic;
         match self.lifecycle.placer.lifetimes.record_exit(component, now) {
             Some(source) if source == self.shard => self.receive_early_exits(module.into(), 1),
@@ -151,7 +178,9 @@ impl Kernel {
             .unwrap_or(turn_shard)
     }
 
-    /// Prefers the shard with the most parties, and then this one, where the spawn takes no further commit.
+    /// Prefers the shard with the most parties, and then this one, where the spawn takes no further commit. A spawner
+    /// that awaits the child's root outweighs all others: its spawn and its first call are two round trips in
+    /// sequence, whereas the child can call the other parties at once.
     fn find_party_shard(&mut self, request: &Message, turn_shard: ShardId) -> Option<ShardId> {
         let parties = request.arguments.slots.iter().filter_map(Identity::get_receiver);
         let shards = parties.take(MAX_PARTY_COUNT).map(|party| self.get_location(party));
@@ -159,7 +188,8 @@ impl Kernel {
         let mut shards = party_shards.clone();
         shards.retain(|shard| self.lifecycle.placer.shared_shards.binary_search(shard).is_ok());
         shards.sort_by_cached_key(|shard| {
-            Reverse(party_shards.iter().filter(|other| *other == shard).count())
+            let is_awaiting = *shard == self.shard && !request.is_one_way();
+            Reverse((is_awaiting, party_shards.iter().filter(|other| *other == shard).count()))
         });
         let turn_percent = self.find_load(turn_shard).unwrap_or(u8::MAX);
         let max_percent = turn_percent

@@ -21,7 +21,7 @@ use crate::{
     storage::{
         rows::{Component, Event, Lane, Status},
         schema::{
-            ComponentKey, DeciderKey, FreedRootKindKey, HistoryKey, KeyedSpawnKey, RestoreHookKey,
+            ComponentKey, DeciderKey, FreedRootKindKey, HistoryKey, KeyedSpawnKey, PinnedComponentKey, RestoreHookKey,
             StampsKey, TreeMemberKey, UsageKey,
         },
     },
@@ -61,7 +61,11 @@ impl Kernel {
                     component.ok_or(vatwork_abi::Reason::InvalidArguments { message })?;
                 Ok(self.get_location(component))
             }
-            Placement::Shard(shard) => Some(ShardId(shard))
+            Placement::Shard(shard) if self.lifecycle.placer.is_draining(ShardId(shard)) => {
+                let message = format!("shard={shard} is draining: choose another, or run `vatwork cluster undrain-shard`");
+                Err(create_failure(&ServiceError::StartFailed { message }))
+            }
+            Placement::Shard(shard) | Placement::InitialShard(shard) => Some(ShardId(shard))
                 .filter(|shard| *shard == self.shard || self.lifecycle.get_shards().contains(shard))
                 .ok_or_else(|| create_failure(&ServiceError::UnknownShard { shard })),
         }
@@ -87,6 +91,8 @@ impl Kernel {
         self.store.mark_absent(RestoreHookKey(component));
         self.store.mark_absent(FreedRootKindKey(component));
         self.store.mark_absent(DeciderKey(component));
+        self.store.mark_absent(PinnedComponentKey(component));
+        self.set_pinned(component, matches!(arguments.placement, Placement::Shard(_)));
         self.create_reference_tree(self.get_component_id(component));
         if let Some(ancestry) = ancestry {
             self.add_tree_member(component, ancestry);

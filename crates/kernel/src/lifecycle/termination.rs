@@ -30,7 +30,7 @@ impl Kernel {
         self.record_final_traps(component, incarnation);
         let row = self.store.get_component_mut(component);
         let (module, previous_module) = (row.module, row.previous_module.take());
-        self.report_early_exit(component, module);
+        self.end_placement(component, module);
         self.release_modules(component, module, previous_module);
         self.remove_name_origin(component);
         self.store.delete(StampsKey(component));

@@ -239,6 +239,7 @@ impl Kernel {
         self.answer_admin_request(component, Err(create_failure(&error)));
         if is_spawn {
             self.store.delete(ComponentKey(component));
+            self.set_pinned(component, false);
             self.names.remove_holder(component);
             self.end_spawn(component);
             self.remove_tree_member(component);

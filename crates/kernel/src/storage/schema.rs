@@ -348,6 +348,8 @@ define_tables! {
     41 Lazy Stays confirmed_epoch: ConfirmedEpochKey(unit: ()) => u32;
     /// For each shard that has been forced, a sequence number above those of its lost epochs.
     42 Resident Stays epoch_fences: EpochFenceKey(shard: ShardId) => u32;
+    /// The live components that automatic placement does not move.
+    111 Lazy Verbatim pinned_components: PinnedComponentKey(component: HolderId) => ();
 
     /// The ancestry of each component that another one spawned.
     44 Lazy Translated tree_members: TreeMemberKey(component: HolderId) => crate::trees::TreeMember;

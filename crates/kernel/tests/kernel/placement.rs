@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_types::{
     ShardId,
+    cluster_map::PlacementSettings,
     inspect::{Query, Report},
     request::{Response, ShardRequest},
     session::*,
@@ -30,6 +31,7 @@ struct Factory {
     spawner: Slot,
     child_module: ModuleHash,
     spawn_count: u64,
+    spawn_method: &'static str,
     /// How often the `start` of each child has run, by its number.
     start_counts: Rc<RefCell<BTreeMap<u64, u32>>>,
 }
@@ -57,10 +59,12 @@ fn run_child(
 fn run_factory(guest: &mut Guest, event: Event) -> GuestResult {
     match event {
         Event::Start { arguments } => guest.write_root(Slot(arguments.slots[0]))?,
-        Event::Message { record, arguments, .. } => {
+        Event::Message { record, method, arguments, .. } => {
+            let is_awaited = method == "spawn_and_await";
             for request in from_value::<Vec<SpawnArguments>>(&arguments) {
                 let (target, arguments) = (record.value.slots[0], to_value(request));
-                let (method, reply) = (SPAWN.into(), ReplyMode::OneWay);
+                let method = SPAWN.into();
+ let reply = if is_awaited { ReplyMode::Promise } else { ReplyMode::OneWay };
                 guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
             }
         }
@@ -73,7 +77,7 @@ impl Factory {
     fn new(shard_count: u32) -> Self {
         let mut client = Client::new(shard_count);
         let module =
-            client.engine.register_module(create_manifest(&["spawn"], &[], 1), run_factory);
+            client.engine.register_module(create_manifest(&["spawn", "spawn_and_await"], &[], 1), run_factory);
         let Response::Imported(spawner) =
             client.run_operation(SessionOperation::Import(Capability::Spawner))
         else {
@@ -86,6 +90,7 @@ impl Factory {
             spawner: Slot(spawner),
             child_module: module,
             spawn_count: 0,
+            spawn_method: "spawn",
             start_counts: Rc::default(),
         };
         factory.register_child_module();
@@ -114,7 +119,7 @@ impl Factory {
             placement,
             key: None,
         }));
-        self.client.call_method::<()>(self.root, "spawn", requests);
+        self.client.call_method::<()>(self.root, self.spawn_method, requests);
     }
 
     /// Spawns `count` children in each period of 10 ms. Returns how many of them have not started 100 ms later.
@@ -197,6 +202,47 @@ fn no_spawn_enters_a_shard_that_the_cluster_map_reports_as_down() {
     factory.client.get_shard(1).kernel.set_down_shards([ShardId(3)]);
     assert_eq!(factory.spawn_steadily(SECOND / 10, 3, &Child::default()), 0);
     assert_eq!(factory.count_children(), [10, 10, 0, 10]);
+}
+
+#[test]
+fn draining_shard_gets_no_spawn_until_it_is_undrained() {
+    let (mut factory, child) = (Factory::new(3), Child::default());
+    for (draining_shards, expected_counts) in [(vec![ShardId(2)], [15, 0, 15]), (vec![], [25, 11, 25])] {
+        let settings = PlacementSettings { draining_shards: draining_shards.into_iter().collect(), ..Default::default() };
+        let kernel = &mut factory.client.get_shard(1).kernel;
+        kernel.set_shards((1..=3).map(|shard| (ShardId(shard), false)));
+        kernel.set_placement_settings(&settings);
+        factory.spawn_children(1, &child, Placement::Shard(2));
+        factory.spawn_steadily(SECOND / 10, 3, &child);
+        assert_eq!(factory.count_children(), expected_counts);
+    }
+    let root = factory.root;
+    let [letter] = factory.client.list_dead_letters(root).try_into().unwrap();
+    assert!(letter.cause.contains("shard=2 is draining"), "cause={}", letter.cause);
+}
+
+#[test]
+fn only_a_live_component_that_was_spawned_in_a_named_shard_is_pinned() {
+    let mut factory = Factory::new(2);
+    let short_lived = Child { lifetime_us: Some(1), ..Child::default() };
+    factory.spawn_children(1, &short_lived, Placement::Shard(2));
+    for (count, placement) in [(2, Placement::Shard(2)), (4, Placement::InitialShard(2)), (8, Placement::Any)] {
+        factory.spawn_children(count, &Child::default(), placement);
+    }
+    factory.child_module = ModuleHash([1; 32]);
+    factory.spawn_children(1, &Child::default(), Placement::Shard(2));
+    factory.client.run_until_idle();
+    // The factory is pinned too.
+    assert_eq!(factory.client.audit_state().table_row_counts["pinned_components"], 2 + 1);
+}
+
+#[test]
+fn short_lived_child_whose_root_is_awaited_starts_beside_its_spawner() {
+    let mut factory = Factory::new(4);
+    let party = factory.client.spawn_service(3).root;
+    let child = Child { lifetime_us: SHORT_LIFETIME_US, parties: vec![party, party], number: 0 };
+    factory.spawn_method = "spawn_and_await";
+    assert_eq!(factory.measure_placement(&child), [100, 0, 0, 0]);
 }
 
 #[test]
