@@ -65,6 +65,7 @@ impl<'a> Planner<'a> {
             .or_else(|| self.separate_control_group())
             .or_else(|| self.balance_replicas())
             .or_else(|| self.balance_leaders())
+            .or_else(|| self.give_shard_to_idle_node())
     }
 
     fn find_change(
@@ -265,6 +266,30 @@ impl<'a> Planner<'a> {
             let weight = get_shard_weight(shard, placement, self.rates).leader;
             is_imbalanced(source_weight, get_node_weight(preferred_leader), weight)
                 .then(|| (shard, ShardPlacement { preferred_leader, ..placement.clone() }))
+        })
+    }
+
+    /// Balancing cannot make a node a leader if no node that leads too much shares a shard with it. This moves the
+    /// leading replica of such a node to it, so that automatic placement can give load to every node.
+    fn give_shard_to_idle_node(&self) -> Option<Change> {
+        let (&incoming, idle) = (self.load.nodes.iter())
+            .filter(|(_, load)| load.is_eligible && load.weight.leader == 0)
+            .min_by_key(|(_, load)| load.weight.replica)
+            .filter(|_| self.map.placement.is_automatic())?;
+        self.iter_balanceable_shards().find_map(|(shard, placement)| {
+            let (outgoing, weight) = (placement.preferred_leader, get_shard_weight(shard, placement, self.rates));
+            let (source, members) = (self.load.nodes[&outgoing].weight, exclude_node(&placement.replicas, Some(outgoing)));
+            let count_conflicts = |node| self.load.count_domain_conflicts(node, &members);
+            if !is_imbalanced(source.leader, 0, weight.leader)
+                || idle.weight.replica > source.replica + weight.replica
+                || members.contains(&incoming)
+                || self.has_failed_link(placement, incoming)
+                || count_conflicts(incoming) > count_conflicts(outgoing)
+            {
+                return None;
+            }
+            let next = self.create_move(placement, members, Some(incoming))?;
+            Some((shard, ShardPlacement { preferred_leader: incoming, ..next }))
         })
     }
 

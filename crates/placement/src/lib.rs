@@ -23,7 +23,7 @@ mod sampler;
 mod shedding;
 mod top_counts;
 
-pub use peers::LoadReport;
+pub use peers::{LoadReport, MAX_ACCEPTING_PERCENT};
 pub use policy::{Move, MoveReason, Policy};
 pub use sampler::{Contact, Peer};
 use vatwork_types::{ComponentId, ShardId};

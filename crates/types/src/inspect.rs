@@ -369,6 +369,12 @@ pub struct ComponentSummary {
     pub ancestors: Vec<ComponentId>,
     #[serde(default)]
     pub activity: ComponentActivity,
+    /// Automatic placement does not move it.
+    #[serde(default)]
+    pub is_pinned: bool,
+    /// For how long a move would stop it. 0 once it has terminated.
+    #[serde(default)]
+    pub estimated_pause_ms: u64,
 }
 
 impl ComponentSummary {

@@ -232,6 +232,8 @@ pub struct Signals {
     pub trees: Vec<TreeSignal>,
     /// See [`crate::flow_control::shard_load`].
     pub load_percent: u8,
+    /// Present while the sender's placement is automatic.
+    pub placement_report: Option<vatwork_placement::LoadReport>,
     /// See [`crate::lifecycle::placement::lifetimes`].
     pub early_exit_counts: BTreeMap<crate::lifecycle::placement::lifetimes::ModuleTag, u32>,
 }

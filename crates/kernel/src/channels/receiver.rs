@@ -29,6 +29,7 @@ impl Kernel {
             self.channels.get_link_mut(peer).record_deferral(retransmit_time);
         }
         self.receive_load_report(peer, frame.signals.load_percent);
+        self.receive_placement_report(peer, frame.signals.placement_report);
         for (module, exit_count) in frame.signals.early_exit_counts {
             self.receive_early_exits(module, exit_count);
         }
@@ -129,6 +130,7 @@ impl Kernel {
             return self.refuse_item(peer, item, cause);
         }
         self.adopt_slots(peer, &item);
+        item.get_message().inspect(|message| self.count_remote_message(message, peer));
         self.report_received_resolvers(peer, &item);
         match item {
             Item::Message(message) if let Some(component) = self.find_absent_target(&message) => {

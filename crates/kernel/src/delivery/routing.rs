@@ -66,6 +66,7 @@ impl Kernel {
                 if matches!(target, Identity::Admin(_)) && message.sender.holder.is_session() {
                     self.queue_admin_record(component, &message);
                 }
+                self.count_routed_message(&message);
                 self.send_to_host(component, message);
             }
         }

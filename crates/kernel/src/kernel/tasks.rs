@@ -60,6 +60,7 @@ impl Kernel {
             TaskKind::ImageExport => self.run_export_step(task.owner),
             TaskKind::Modules => self.run_module_step(),
             TaskKind::Moves => self.run_move_step(),
+            TaskKind::Placement => self.run_placement_step(),
             TaskKind::Rejections => self.run_rejection_step(),
             TaskKind::Requests => self.run_request_step(task.owner),
             TaskKind::RestoreHookScan => self.run_restore_hook_step(),

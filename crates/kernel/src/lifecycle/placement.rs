@@ -6,7 +6,11 @@
 //!
 //! A spawn is placed once: it stays in the channel of a shard that fails, which may have started it. All of this state
 //! is volatile, and affects only where a component runs.
+//!
+//! `automatic` moves components afterwards, by the messages that `contacts` samples.
 
+mod automatic;
+mod contacts;
 pub mod lifetimes;
 
 use std::{
@@ -23,7 +27,7 @@ use vatwork_types::{MonotonicTime, ShardId, cluster_map::PlacementSettings};
 use crate::{
     Kernel,
     flow_control::shard_load::OVERLOAD_PERCENT,
-    identity::{HolderId, Identity, Message},
+    identity::{HolderId, Identity, Message, Sender},
     storage::schema::PinnedComponentKey,
 };
 
@@ -60,12 +64,15 @@ pub struct Placer {
     loads: FxHashMap<ShardId, LoadReport>,
     /// The spawns in this shard whose `start` has yet to end, each with the time of its first attempt.
     pending_starts: BTreeMap<HolderId, MonotonicTime>,
+    /// Present while placement is automatic in this shard.
+    policy: Option<Box<vatwork_placement::Policy>>,
+    seed: u64,
 }
 
 impl Placer {
-    /// `seed` selects the first turn.
+    /// `seed` selects the first turn, and seeds the policy.
     pub fn new(seed: u64) -> Self {
-        Self { turns: [seed as u32 as usize; 2], ..Self::default() }
+        Self { turns: [seed as u32 as usize; 2], seed, ..Self::default() }
     }
 
     pub fn get_shards(&self) -> &BTreeSet<ShardId> {
@@ -97,6 +104,7 @@ impl Kernel {
         let placer = &mut self.lifecycle.placer;
         placer.draining_shards.clone_from(&settings.draining_shards);
         placer.shared_shards.retain(|shard| !settings.draining_shards.contains(shard));
+        self.set_automatic_placement(settings.is_automatic());
     }
 
     /// Sets the shards that have no majority according to the cluster map, so that no spawn has to discover that.
@@ -125,9 +133,17 @@ impl Kernel {
         self.lifecycle.placer.pending_starts.remove(&component);
     }
 
-    /// `component` was placed by the shard `source`.
-    pub(super) fn record_spawn_arrival(&mut self, component: HolderId, source: ShardId) {
-        self.lifecycle.placer.lifetimes.record_arrival(component, source, self.now.monotonic);
+    /// `component` is an instance of `module`, for which `spawner` has asked.
+    pub(super) fn record_spawn_arrival(&mut self, component: HolderId, module: ModuleHash, spawner: Sender) {
+        let id = (!spawner.holder.is_session()).then(|| spawner.to_component());
+        let source = id.map_or(spawner.shard, |id| self.get_location(id));
+        let lifetimes = &mut self.lifecycle.placer.lifetimes;
+        let spawner = id.filter(|_| source == self.shard && lifetimes.is_short_lived(module.into()));
+        lifetimes.record_arrival(component, source, spawner, self.now.monotonic);
+    }
+
+    pub(crate) fn is_pinned(&mut self, component: HolderId) -> bool {
+        self.store.get(PinnedComponentKey(component)).is_some()
     }
 
     /// Automatic placement does not move a pinned component.
@@ -141,6 +157,8 @@ impl Kernel {
     /// `component` has terminated.
     pub(super) fn end_placement(&mut self, component: HolderId, module: ModuleHash) {
         self.set_pinned(component, false);
+        let id = self.get_component_id(component);
+        self.lifecycle.placer.policy.iter_mut().for_each(|policy| policy.remove_component(id));
         self.report_early_exit(component, module);
     }
 
@@ -178,9 +196,7 @@ impl Kernel {
             .unwrap_or(turn_shard)
     }
 
-    /// Prefers the shard with the most parties, and then this one, where the spawn takes no further commit. A spawner
-    /// that awaits the child's root outweighs all others: its spawn and its first call are two round trips in
-    /// sequence, whereas the child can call the other parties at once.
+    /// Prefers the shard with the most parties, and then this one, where the spawn takes no further commit.
     fn find_party_shard(&mut self, request: &Message, turn_shard: ShardId) -> Option<ShardId> {
         let parties = request.arguments.slots.iter().filter_map(Identity::get_receiver);
         let shards = parties.take(MAX_PARTY_COUNT).map(|party| self.get_location(party));
@@ -188,8 +204,7 @@ impl Kernel {
         let mut shards = party_shards.clone();
         shards.retain(|shard| self.lifecycle.placer.shared_shards.binary_search(shard).is_ok());
         shards.sort_by_cached_key(|shard| {
-            let is_awaiting = *shard == self.shard && !request.is_one_way();
-            Reverse((is_awaiting, party_shards.iter().filter(|other| *other == shard).count()))
+            Reverse(party_shards.iter().filter(|other| *other == shard).count())
         });
         let turn_percent = self.find_load(turn_shard).unwrap_or(u8::MAX);
         let max_percent = turn_percent

@@ -83,7 +83,7 @@ impl Kernel {
         }
         let row = Component::new(Status::Spawning, arguments.module, arguments.labels);
         self.store.insert(ComponentKey(component), row);
-        self.record_spawn_arrival(component, request.sender.shard);
+        self.record_spawn_arrival(component, arguments.module, request.sender);
         // Its start and its exit would otherwise read each of these rows.
         self.store.mark_absent(UsageKey(component));
         self.store.mark_absent(HistoryKey(component));

@@ -48,7 +48,7 @@ impl Kernel {
         offer: ImageOffer,
         hint: Option<MoveHint>,
     ) {
-        if let Some(Err(cause)) = hint.map(|hint| self.admit_move(source, component, &hint)) {
+        if let Some(Err(cause)) = hint.map(|_| self.admit_move()) {
             return self.send_move_signal(
                 source,
                 component,
@@ -108,7 +108,7 @@ impl Kernel {
         self.release_component(component, members);
         self.record_arrival(holder, requester.find_hint());
         if let Requester::Admin { pin } = requester {
-            self.record_requested_host(holder, pin);
+            self.set_pinned(holder, pin);
             let pause_us = self.now.unix_us.saturating_sub(stop_unix_us);
             let report = MoveReport { previous_shard: source.0, shard: self.shard.0, pause_us };
             self.answer_move_request(holder, Ok(report));

@@ -95,7 +95,6 @@ fn wait_for(is_awaited: bool, subject: &str) -> Result<(), Obstacle> {
 
 impl Kernel {
     /// Begins a move that no request waits for. Its end calls [`Self::record_move_end`], unless this fails.
-    #[allow(dead_code, reason = "automatic placement is about to call it")]
     pub(crate) fn start_move(
         &mut self,
         component: HolderId,
@@ -375,7 +374,7 @@ impl Kernel {
             stop_unix_us,
         };
         self.send_move_signal(destination, id, MoveSignal::Departure(arrival));
-        self.record_move_end(component, Ok(destination));
+        self.record_move_end(component, true);
         self.export_image(
             component,
             destination,
@@ -418,7 +417,7 @@ impl Kernel {
             Phase::Hold => self.release_component(id, departure.members),
         }
         self.cancel_image_export(component);
-        self.record_move_end(component, Err(&cause));
+        self.record_move_end(component, false);
         if let Requester::Admin { .. } = departure.requester {
             self.answer_move_request(component, Err(ServiceError::MoveAborted { message: cause }));
         }

@@ -16,7 +16,7 @@
 //! | `held_messages` | The messages that wait for a release. |
 //! | `exits` | Tells the home of a termination elsewhere. |
 //! | [`image`] | Transfers the rows. |
-//! | [`policy`] | What automatic placement learns and decides. |
+//! | [`policy`] | What an automatic move carries. |
 //!
 //! An escrow moves from its home, shard 1, to shard 3. A contract in shard 2 references it.
 //!

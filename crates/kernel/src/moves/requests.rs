@@ -42,7 +42,7 @@ impl Kernel {
             };
         self.abort_move(component, "an Admin has requested another move");
         if ShardId(shard) == self.shard {
-            self.record_requested_host(component, pin);
+            self.set_pinned(component, pin);
             let report = MoveReport { previous_shard: shard, shard, pause_us: 0 };
             return self.answer_move_request(component, Ok(report));
         }

@@ -45,6 +45,7 @@ pub enum TaskKind {
     Modules,
     /// Advances the moves from this shard and into it, and sends released messages.
     Moves,
+    Placement,
     /// Registers references, closes idle pairs and removes unneeded nodes.
     ReferenceTrees,
     /// Applies the queued rejections of upgrades.

@@ -31,7 +31,6 @@ struct Factory {
     spawner: Slot,
     child_module: ModuleHash,
     spawn_count: u64,
-    spawn_method: &'static str,
     /// How often the `start` of each child has run, by its number.
     start_counts: Rc<RefCell<BTreeMap<u64, u32>>>,
 }
@@ -59,12 +58,10 @@ fn run_child(
 fn run_factory(guest: &mut Guest, event: Event) -> GuestResult {
     match event {
         Event::Start { arguments } => guest.write_root(Slot(arguments.slots[0]))?,
-        Event::Message { record, method, arguments, .. } => {
-            let is_awaited = method == "spawn_and_await";
+        Event::Message { record, arguments, .. } => {
             for request in from_value::<Vec<SpawnArguments>>(&arguments) {
                 let (target, arguments) = (record.value.slots[0], to_value(request));
-                let method = SPAWN.into();
- let reply = if is_awaited { ReplyMode::Promise } else { ReplyMode::OneWay };
+                let (method, reply) = (SPAWN.into(), ReplyMode::OneWay);
                 guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
             }
         }
@@ -77,7 +74,7 @@ impl Factory {
     fn new(shard_count: u32) -> Self {
         let mut client = Client::new(shard_count);
         let module =
-            client.engine.register_module(create_manifest(&["spawn", "spawn_and_await"], &[], 1), run_factory);
+            client.engine.register_module(create_manifest(&["spawn"], &[], 1), run_factory);
         let Response::Imported(spawner) =
             client.run_operation(SessionOperation::Import(Capability::Spawner))
         else {
@@ -90,7 +87,6 @@ impl Factory {
             spawner: Slot(spawner),
             child_module: module,
             spawn_count: 0,
-            spawn_method: "spawn",
             start_counts: Rc::default(),
         };
         factory.register_child_module();
@@ -119,7 +115,7 @@ impl Factory {
             placement,
             key: None,
         }));
-        self.client.call_method::<()>(self.root, self.spawn_method, requests);
+        self.client.call_method::<()>(self.root, "spawn", requests);
     }
 
     /// Spawns `count` children in each period of 10 ms. Returns how many of them have not started 100 ms later.
@@ -234,15 +230,6 @@ fn only_a_live_component_that_was_spawned_in_a_named_shard_is_pinned() {
     factory.client.run_until_idle();
     // The factory is pinned too.
     assert_eq!(factory.client.audit_state().table_row_counts["pinned_components"], 2 + 1);
-}
-
-#[test]
-fn short_lived_child_whose_root_is_awaited_starts_beside_its_spawner() {
-    let mut factory = Factory::new(4);
-    let party = factory.client.spawn_service(3).root;
-    let child = Child { lifetime_us: SHORT_LIFETIME_US, parties: vec![party, party], number: 0 };
-    factory.spawn_method = "spawn_and_await";
-    assert_eq!(factory.measure_placement(&child), [100, 0, 0, 0]);
 }
 
 #[test]

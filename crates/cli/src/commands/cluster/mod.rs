@@ -5,6 +5,7 @@ mod certificates;
 mod down;
 mod grow;
 mod init;
+mod placement;
 mod recover;
 mod status;
 mod token_renewal;
@@ -36,6 +37,12 @@ pub enum Command {
     Remove(administration::NodeArguments),
     /// Add shards for new components
     AddShard(administration::AddShardArguments),
+    /// Move every component out of shards, which then get no new ones
+    DrainShard(placement::DrainArguments),
+    /// Let drained shards get components again
+    UndrainShard(placement::ShardArguments),
+    /// Show whether shards move components by themselves, or turn that on or off
+    Placement(placement::PlacementArguments),
     /// Change the number of replicas of every shard
     SetReplicas(administration::SetReplicasArguments),
     /// Assert that a waiting node has its latest disk. A false assertion can lose saved data
@@ -59,6 +66,9 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Undrain(arguments) => administration::run_undrain(arguments),
         Command::Remove(arguments) => administration::run_remove(arguments),
         Command::AddShard(arguments) => administration::run_add_shard(arguments),
+        Command::DrainShard(arguments) => placement::run_drain(arguments),
+        Command::UndrainShard(arguments) => placement::run_undrain(arguments),
+        Command::Placement(arguments) => placement::run_placement(arguments),
         Command::SetReplicas(arguments) => administration::run_set_replicas(arguments),
         Command::Vouch(arguments) => administration::run_vouch(arguments),
         Command::Recover(arguments) => recover::run(arguments),

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::ModuleHash;
-use vatwork_types::{MonotonicTime, ShardId};
+use vatwork_types::{ComponentId, MonotonicTime, ShardId};
 
 use crate::identity::HolderId;
 
@@ -30,25 +30,42 @@ impl From<ModuleHash> for ModuleTag {
     }
 }
 
+struct YoungComponent {
+    /// When it ceases to be young.
+    end_time: MonotonicTime,
+    /// The shard that placed it.
+    source: ShardId,
+    /// Present if it is expected to be short-lived, and has started beside its spawner.
+    spawner: Option<ComponentId>,
+}
+
 #[derive(Default)]
 pub struct Lifetimes {
-    /// This shard's young components, oldest first, each with when it ceases to be young and the shard that placed it.
-    young_components: BTreeMap<HolderId, (MonotonicTime, ShardId)>,
+    /// Oldest first.
+    young_components: BTreeMap<HolderId, YoungComponent>,
     /// Only a report adds an entry, so spawns of unknown modules take no memory.
     scores: FxHashMap<ModuleTag, i64>,
 }
 
 impl Lifetimes {
-    pub fn record_arrival(&mut self, component: HolderId, source: ShardId, now: MonotonicTime) {
+    pub fn record_arrival(&mut self, component: HolderId, source: ShardId, spawner: Option<ComponentId>, now: MonotonicTime) {
         if self.young_components.len() == MAX_YOUNG_COUNT {
             self.young_components.pop_first();
         }
-        self.young_components.insert(component, (now + MAX_SHORT_LIFETIME, source));
+        self.young_components.insert(component, YoungComponent { end_time: now + MAX_SHORT_LIFETIME, source, spawner });
+    }
+
+    pub fn find_spawner(&self, component: HolderId, now: MonotonicTime) -> Option<ComponentId> {
+        self.young_components.get(&component).filter(|young| now < young.end_time)?.spawner
+    }
+
+    pub fn is_short_lived(&self, module: ModuleTag) -> bool {
+        self.scores.get(&module).is_some_and(|score| *score >= 0)
     }
 
     /// Returns the shard to report to, if the exit is early.
     pub fn record_exit(&mut self, component: HolderId, now: MonotonicTime) -> Option<ShardId> {
-        let (end_time, source) = self.young_components.remove(&component)?;
+        let YoungComponent { end_time, source, .. } = self.young_components.remove(&component)?;
         (now < end_time).then_some(source)
     }
 
