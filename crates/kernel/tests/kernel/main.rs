@@ -1,6 +1,7 @@
 //! Tests of several kernels connected in memory, running native guests.
 
 mod admission;
+mod automatic_placement;
 mod cache_budget;
 mod channels;
 mod clients;

@@ -91,7 +91,7 @@ impl Kernel {
     }
 
     pub(crate) fn estimate_move_pause(&mut self, component: HolderId) -> Duration {
-        self.create_image_offer(component).estimate_pause()
+        self.measure_image(component).estimate_pause()
     }
 
     pub(super) fn schedule_placement_step(&mut self) {

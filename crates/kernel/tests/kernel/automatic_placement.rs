@@ -1,0 +1,234 @@
+//! Automatic placement on real kernels. `crates/placement` tests the policy itself.
+
+use std::time::Duration;
+
+use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_types::{
+    ShardId, cluster_map::PlacementSettings, request::Response, session::*,
+};
+
+use crate::support::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The client's session is in shard 1.
+struct Fixture {
+    client: Client,
+    spawner: Slot,
+    /// Each call is a target, a method and its arguments.
+    calls: Vec<(Slot, &'static str, (Slot, u64))>,
+}
+
+impl Fixture {
+    fn new(shard_count: u32) -> Self {
+        let mut client = Client::new(shard_count);
+        let Response::Imported(spawner) = client.run_operation(SessionOperation::Import(Capability::Spawner)) else {
+            panic!("the Spawner was not imported");
+        };
+        let mut fixture = Self { client, spawner: Slot(spawner), calls: Vec::new() };
+        fixture.configure_shards(true, &[], &[]);
+        fixture
+    }
+
+    fn configure_shards(&mut self, is_automatic: bool, dedicated: &[u32], draining: &[u32]) {
+        let draining_shards = draining.iter().copied().map(ShardId).collect();
+        let settings = PlacementSettings { automatic_choice: Some(is_automatic), draining_shards };
+        let shards = Vec::from_iter(self.client.shards.keys().map(|shard| (ShardId(*shard), dedicated.contains(shard))));
+        for shard in self.client.shards.values_mut() {
+            shard.kernel.set_shards(shards.clone());
+            shard.kernel.set_placement_settings(&settings);
+        }
+    }
+
+    fn spawn_module(&mut self, module: ModuleHash, arguments: Value, placement: Placement) -> Spawned {
+        let arguments = SpawnArguments { module, arguments, labels: Default::default(), placement, key: None };
+        self.client.call_method(self.spawner, SPAWN, arguments)
+    }
+
+    fn spawn_service(&mut self, placement: Placement) -> Spawned {
+        self.spawn_module(self.client.service_module, Value::null(), placement)
+    }
+
+    /// A caller that is pinned in `shard`, and a movable callee in `callee_shard`, which is returned.
+    fn spawn_pair(&mut self, shard: u32, callee_shard: u32) -> Spawned {
+        let caller = self.spawn_service(Placement::Shard(shard));
+        let callee = self.spawn_service(Placement::InitialShard(callee_shard));
+        self.calls.push((caller.root, "flood", (callee.root, 1)));
+        callee
+    }
+
+    /// Makes each call ten times a second.
+    fn run_traffic(&mut self, duration_s: u64) {
+        for _ in 0..10 * duration_s {
+            for (target, method, arguments) in self.calls.clone() {
+                self.client.submit_command(create_call(target, method, arguments));
+            }
+            self.client.run_for(SECOND / 10);
+        }
+    }
+
+    fn get_host(&mut self, component: Spawned) -> u32 {
+        self.client.inspect_owner(component.root).summary.get_host().0
+    }
+
+    /// The moves, and the aborted ones.
+    fn count_moves(&self) -> (u64, u64) {
+        let statistics = self.client.shards.keys().map(|shard| self.client.get_statistics(*shard));
+        statistics.fold((0, 0), |sums, shard| (sums.0 + shard.move_count, sums.1 + shard.aborted_move_count))
+    }
+
+    fn count_remote_messages(&self) -> u64 {
+        self.client.shards.keys().map(|shard| self.client.get_statistics(*shard).remote_message_count).sum()
+    }
+}
+
+#[test]
+fn components_that_talk_come_together_after_10_s_and_lose_no_message() {
+    let mut fixture = Fixture::new(8);
+    let pairs = [(2, 3), (4, 5), (7, 6)].map(|shards| {
+        let [caller, callee] = [shards.0, shards.1].map(|shard| fixture.spawn_service(Placement::InitialShard(shard)));
+        fixture.calls.push((caller.root, "flood", (callee.root, 1)));
+        (caller, callee)
+    });
+    fixture.run_traffic(10);
+    assert_eq!((fixture.count_moves(), fixture.count_remote_messages()), ((0, 0), 300));
+    fixture.run_traffic(30);
+    let (move_counts, remote_count) = (fixture.count_moves(), fixture.count_remote_messages());
+    fixture.run_traffic(20);
+    assert_eq!((fixture.count_moves(), fixture.count_remote_messages()), (move_counts, remote_count));
+    for (caller, callee) in pairs {
+        assert_eq!(fixture.get_host(caller), fixture.get_host(callee));
+        assert_eq!(fixture.client.call_method::<u64>(callee.root, "add", 0), 600);
+    }
+    fixture.client.run_until_idle();
+    fixture.client.audit_state();
+}
+
+#[test]
+fn nothing_moves_until_the_switch_is_on() {
+    let mut fixture = Fixture::new(3);
+    fixture.configure_shards(false, &[], &[]);
+    let callee = fixture.spawn_pair(2, 3);
+    fixture.run_traffic(20);
+    assert_eq!(fixture.count_moves(), (0, 0));
+    fixture.configure_shards(true, &[], &[]);
+    fixture.run_traffic(20);
+    assert_eq!(fixture.get_host(callee), 2);
+}
+
+#[test]
+fn pinned_and_large_components_and_dedicated_and_draining_shards_are_exempt() {
+    let mut fixture = Fixture::new(6);
+    let [movable, pinned, large] = [(); 3].map(|()| fixture.spawn_pair(2, 3));
+    let arguments = MoveArguments { shard: 4, max_pause_ms: None, pin: true };
+    fixture.client.call_method::<MoveReport>(pinned.admin, MOVE, arguments);
+    fixture.client.call_method::<()>(large.root, "set_timers", vec![3_600_000_000_u64; 4000]);
+    assert!(fixture.client.inspect_owner(large.root).summary.estimated_pause_ms > 50);
+    let others = [(5, 3), (2, 5), (6, 3)].map(|shards| fixture.spawn_pair(shards.0, shards.1));
+    fixture.configure_shards(true, &[5], &[6]);
+    fixture.run_traffic(30);
+    assert_eq!([movable, pinned, large].map(|callee| fixture.get_host(callee)), [2, 4, 3]);
+    assert_eq!(others.map(|callee| fixture.get_host(callee)), [3, 5, 3]);
+    assert_eq!(fixture.count_moves(), (2, 0));
+
+    fixture.client.call_method::<MoveReport>(pinned.admin, MOVE, MoveArguments { pin: false, ..arguments });
+    fixture.run_traffic(5);
+    assert_eq!(fixture.get_host(pinned), 2);
+}
+
+#[test]
+fn component_stays_with_a_session_that_calls_it_more_and_would_not_follow() {
+    let mut fixture = Fixture::new(2);
+    let [anchored, other] = [(); 2].map(|()| fixture.spawn_pair(2, 1));
+    fixture.calls.extend([(anchored.root, "echo", (anchored.root, 0)); 3]);
+    fixture.run_traffic(30);
+    assert_eq!([anchored, other].map(|callee| fixture.get_host(callee)), [1, 2]);
+}
+
+#[test]
+fn no_move_starts_while_a_shard_is_down() {
+    for is_in_map in [true, false] {
+        let mut fixture = Fixture::new(4);
+        let callee = fixture.spawn_pair(2, 3);
+        if is_in_map {
+            fixture.client.get_shard(3).kernel.set_down_shards([ShardId(4)]);
+        } else {
+            let [sender, silent] = [3, 4].map(|shard| fixture.spawn_service(Placement::Shard(shard)));
+            fixture.calls.push((sender.root, "flood", (silent.root, 1)));
+            fixture.client.broken_links.insert((4, 3));
+        }
+        fixture.run_traffic(30);
+        assert_eq!(fixture.count_moves(), (0, 0), "is_in_map={is_in_map}");
+        fixture.client.get_shard(3).kernel.set_down_shards([]);
+        fixture.client.broken_links.clear();
+        fixture.run_traffic(10);
+        assert_eq!(fixture.get_host(callee), 2, "is_in_map={is_in_map}");
+    }
+}
+
+#[test]
+fn frames_of_automatic_placement_do_not_grow_with_the_number_of_shards() {
+    let frame_counts = [4, 80].map(|shard_count| {
+        let mut fixture = Fixture::new(shard_count);
+        let callee = fixture.spawn_pair(2, 3);
+        fixture.client.run_until_idle();
+        let initial_count = fixture.client.traffic.frame_count;
+        fixture.run_traffic(30);
+        assert_eq!(fixture.get_host(callee), 2);
+        fixture.client.traffic.frame_count - initial_count
+    });
+    assert!(frame_counts[1] <= frame_counts[0] + 40, "frame_counts={frame_counts:?}");
+}
+
+/// Its state is the `Spawner` and its children's module. Each call spawns a child, which gets the call's arguments.
+fn run_spawner(guest: &mut Guest, event: Event) -> GuestResult {
+    match event {
+        Event::Start { arguments } => guest.write_root(from_value::<(Slot, ModuleHash)>(&arguments))?,
+        Event::Message { record, arguments, .. } => {
+            let (Slot(target), module) = from_value(&record.value);
+            let request = SpawnArguments { module, arguments, labels: Default::default(), placement: Placement::Any, key: None };
+            let (method, arguments, reply) = (SPAWN.into(), to_value(request), ReplyMode::OneWay);
+            guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
+        }
+        _ => {}
+    }
+    Ok(Completion::Return(Value::null()))
+}
+
+/// Calls the object in its arguments, and exits 10 ms later.
+fn run_contract(guest: &mut Guest, event: Event) -> GuestResult {
+    let syscalls = match event {
+        Event::Start { arguments } => {
+            guest.write_root(())?;
+            let (target, method, reply) = (arguments.slots[0], "add".into(), ReplyMode::OneWay);
+            vec![
+                Syscall::Send { target, method, arguments: to_value(1), reply },
+                Syscall::SetUnorderedTimer { delay_us: 10_000, handler: "exit".into(), context: to_record(()) },
+            ]
+        }
+        _ => vec![Syscall::Exit { reason: "finished".into() }],
+    };
+    syscalls.into_iter().try_for_each(|syscall| guest.run_syscall(syscall).map(drop))?;
+    Ok(Completion::Return(Value::null()))
+}
+
+#[test]
+fn messages_of_short_lived_children_count_for_their_spawner() {
+    // One of the two is pinned.
+    for (placements, expected_host) in [
+        ([Placement::Shard(2), Placement::InitialShard(3)], 2),
+        ([Placement::InitialShard(2), Placement::Shard(3)], 3),
+    ] {
+        let mut fixture = Fixture::new(8);
+        let engine = fixture.client.engine.clone();
+        let contract_module = engine.register_module(create_manifest(&[], &["exit"], 1), run_contract);
+        let hub_module = engine.register_module(create_manifest(&["spawn"], &[], 1), run_spawner);
+        let hub = fixture.spawn_module(hub_module, to_value((fixture.spawner, contract_module)), placements[0]);
+        let account = fixture.spawn_service(placements[1]);
+        fixture.calls.push((hub.root, "spawn", (account.root, 0)));
+        fixture.run_traffic(30);
+        assert_eq!([hub, account].map(|component| fixture.get_host(component)), [expected_host; 2]);
+        assert_eq!(fixture.count_moves(), (1, 0));
+        assert_eq!(fixture.client.call_method::<u64>(account.root, "add", 0), 300);
+    }
+}
