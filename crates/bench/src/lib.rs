@@ -16,6 +16,6 @@ pub use report::Report;
 pub use run::{
     faults::{FaultKind, FaultOptions},
     ramp::Ramp,
-    settling::Settling,
     run_workload,
+    settling::Settling,
 };

@@ -99,7 +99,8 @@ impl MapDelta {
         let [base_format, next_format] = [base, next].map(|ClusterMap { format, .. }| {
             MapChange::Format { version: format.version, is_held: format.is_held }
         });
-        let [base_choice, next_choice] = [base, next].map(|map| MapChange::AutomaticPlacement(map.placement.automatic_choice));
+        let [base_choice, next_choice] =
+            [base, next].map(|map| MapChange::AutomaticPlacement(map.placement.automatic_choice));
         let changes = [MapChange::Header { version, generation, replica_count }]
             .into_iter()
             .chain(diff_entries(&base.nodes, &next.nodes, MapChange::Node))
@@ -140,7 +141,11 @@ impl MapDelta {
                 MapChange::TokenExpiry,
             ))
             .chain((next_choice != base_choice).then_some(next_choice))
-            .chain(diff_members(&base.placement.draining_shards, &next.placement.draining_shards, MapChange::DrainingShard))
+            .chain(diff_members(
+                &base.placement.draining_shards,
+                &next.placement.draining_shards,
+                MapChange::DrainingShard,
+            ))
             .collect();
         Self { base_version: base.version, changes }
     }

@@ -277,8 +277,12 @@ impl<'a> Planner<'a> {
             .min_by_key(|(_, load)| load.weight.replica)
             .filter(|_| self.map.placement.is_automatic())?;
         self.iter_balanceable_shards().find_map(|(shard, placement)| {
-            let (outgoing, weight) = (placement.preferred_leader, get_shard_weight(shard, placement, self.rates));
-            let (source, members) = (self.load.nodes[&outgoing].weight, exclude_node(&placement.replicas, Some(outgoing)));
+            let (outgoing, weight) =
+                (placement.preferred_leader, get_shard_weight(shard, placement, self.rates));
+            let (source, members) = (
+                self.load.nodes[&outgoing].weight,
+                exclude_node(&placement.replicas, Some(outgoing)),
+            );
             let count_conflicts = |node| self.load.count_domain_conflicts(node, &members);
             if !is_imbalanced(source.leader, 0, weight.leader)
                 || idle.weight.replica > source.replica + weight.replica

@@ -34,7 +34,8 @@ impl Merger {
             let destination = find_attractor(&members)?;
             let count = previous_counts.get(&(group, destination)).unwrap_or(&0).saturating_add(1);
             self.0.insert((group, destination), count);
-            (count >= MIN_REVIEW_COUNTS[usize::from(destination > shard)]).then_some((destination, members))
+            (count >= MIN_REVIEW_COUNTS[usize::from(destination > shard)])
+                .then_some((destination, members))
         });
         groups.collect()
     }
@@ -51,6 +52,7 @@ fn find_attractor(members: &[&Member]) -> Option<ShardId> {
             *remote_rates.entry(shard).or_default() += share * member.message_rate;
         }
     }
-    let (shard, rate) = remote_rates.into_iter().max_by(|left, right| left.1.total_cmp(&right.1))?;
+    let (shard, rate) =
+        remote_rates.into_iter().max_by(|left, right| left.1.total_cmp(&right.1))?;
     (rate > required_rate).then_some(shard)
 }

@@ -91,7 +91,13 @@ impl Peers {
     }
 
     /// Whether `shard` has at most `max_count` components, and can take `added_percent` of load.
-    pub fn has_room(&self, now: MonotonicTime, shard: ShardId, max_count: u32, added_percent: f32) -> bool {
+    pub fn has_room(
+        &self,
+        now: MonotonicTime,
+        shard: ShardId,
+        max_count: u32,
+        added_percent: f32,
+    ) -> bool {
         self.has_recent_report(now, shard)
             && self.reports[&shard].0.component_count <= max_count
             && self.estimate_load(now, shard) + added_percent <= MAX_ACCEPTING_PERCENT

@@ -90,7 +90,7 @@ impl Policy {
             last_group: 0,
             review_cursor: None,
             peers: Peers::default(),
- merger: Merger::default(),
+            merger: Merger::default(),
             proposals: BTreeMap::new(),
             move_start: None,
             rest_end: MonotonicTime::default(),
@@ -124,7 +124,12 @@ impl Policy {
     }
 
     /// Another shard's policy has moved `component` here.
-    pub fn record_arrival(&mut self, now: MonotonicTime, component: ComponentId, series_length: u8) {
+    pub fn record_arrival(
+        &mut self,
+        now: MonotonicTime,
+        component: ComponentId,
+        series_length: u8,
+    ) {
         self.add_profile(now, component, series_length);
     }
 
@@ -154,8 +159,8 @@ impl Policy {
         let examined = proposals.iter().take(index.map_or(usize::MAX, |index| index + 1));
         let requests = Vec::from_iter(examined.map(|proposal| proposal.request));
         for request in &requests {
- self.proposals.remove(&request.component);
-}
+            self.proposals.remove(&request.component);
+        }
         let request = requests[index?];
         self.peers.add_load(request.destination, view.get_cpu_percent(request.component));
         self.move_start = Some((request.component, now));
@@ -187,11 +192,22 @@ impl Policy {
     }
 
     /// Whether `destination` can take `added_count` components that use `added_percent` together.
-    fn has_room(&self, now: MonotonicTime, destination: ShardId, (added_count, added_percent): (usize, f32), view: &impl ShardView) -> bool {
+    fn has_room(
+        &self,
+        now: MonotonicTime,
+        destination: ShardId,
+        (added_count, added_percent): (usize, f32),
+        view: &impl ShardView,
+    ) -> bool {
         let shards = view.get_destinations();
         let max_count = self.peers.get_component_limit(self.count_components(), shards.len());
         shards.binary_search(&destination).is_ok()
-            && self.peers.has_room(now, destination, max_count.saturating_sub(added_count as u32), added_percent)
+            && self.peers.has_room(
+                now,
+                destination,
+                max_count.saturating_sub(added_count as u32),
+                added_percent,
+            )
     }
 
     fn end_round(&mut self, now: MonotonicTime, view: &mut impl ShardView) {
@@ -224,7 +240,12 @@ impl Policy {
     }
 
     /// Returns whether there was room.
-    fn add_profile(&mut self, now: MonotonicTime, component: ComponentId, series_length: u8) -> bool {
+    fn add_profile(
+        &mut self,
+        now: MonotonicTime,
+        component: ComponentId,
+        series_length: u8,
+    ) -> bool {
         let has_room = self.profiles.len() < MAX_PROFILE_COUNT;
         if has_room {
             self.last_group = self.last_group.wrapping_add(1);
@@ -242,10 +263,12 @@ impl Policy {
                 _ => (None, self.shard),
             };
             self.peers.add_traffic(shard, weight);
-            let profile = peer.filter(|_| shard == self.shard).and_then(|peer| self.profiles.get(&peer));
+            let profile =
+                peer.filter(|_| shard == self.shard).and_then(|peer| self.profiles.get(&peer));
             Observation { peer, shard, group: profile.map(Profile::get_group), weight }
         }));
-        let sample_count = samples.iter().filter(|contact| contact.peer != Peer::OtherSession).count();
+        let sample_count =
+            samples.iter().filter(|contact| contact.peer != Peer::OtherSession).count();
         let profile = self.profiles.get_mut(&samples[0].component).expect("profile was ensured");
         profile.add_round(now, self.shard, period * sample_count as f32, &observations);
     }
@@ -258,14 +281,23 @@ impl Policy {
         let profile = &self.profiles[&component];
         let get_chance =
             |shard| self.peers.get_traffic_share(shard).max(1.0 / shard_count.max(1) as f32);
-        if profile.can_leave(now) && let Some((destination, peer, gain_share)) = profile.find_attractor(get_chance) {
+        if profile.can_leave(now)
+            && let Some((destination, peer, gain_share)) = profile.find_attractor(get_chance)
+        {
             let priority = gain_share * profile.get_message_rate(now);
             self.add_proposal(now, component, destination, MoveReason::Traffic { peer }, priority);
         }
     }
 
     /// A proposal that finds no room is made again by a later round, which is soon for a busy component.
-    fn add_proposal(&mut self, time: MonotonicTime, component: ComponentId, destination: ShardId, reason: MoveReason, priority: f32) {
+    fn add_proposal(
+        &mut self,
+        time: MonotonicTime,
+        component: ComponentId,
+        destination: ShardId,
+        reason: MoveReason,
+        priority: f32,
+    ) {
         if self.proposals.len() < MAX_PROPOSAL_COUNT {
             let series_length = self.profiles[&component].get_next_series_length(time);
             let request = Move { component, destination, reason, series_length };
@@ -273,7 +305,13 @@ impl Policy {
         }
     }
 
-    fn propose_group(&mut self, now: MonotonicTime, mut members: Vec<&Member>, destination: ShardId, reason: MoveReason) {
+    fn propose_group(
+        &mut self,
+        now: MonotonicTime,
+        mut members: Vec<&Member>,
+        destination: ShardId,
+        reason: MoveReason,
+    ) {
         members.sort_by(|left, right| right.message_rate.total_cmp(&left.message_rate));
         for member in members {
             self.add_proposal(now, member.component, destination, reason, member.message_rate);
@@ -318,7 +356,13 @@ impl Policy {
         self.profiles[&member.component].can_leave(now) && view.is_movable(member.component)
     }
 
-    fn shed_load(&mut self, now: MonotonicTime, members: &[Member], load_percent: f32, view: &mut impl ShardView) {
+    fn shed_load(
+        &mut self,
+        now: MonotonicTime,
+        members: &[Member],
+        load_percent: f32,
+        view: &mut impl ShardView,
+    ) {
         let shards = view.get_destinations().iter().copied().filter(|shard| *shard != self.shard);
         let Some(destination) = self.peers.find_least_loaded(now, shards, &mut self.random) else {
             return;
@@ -337,7 +381,12 @@ impl Policy {
     }
 
     /// Divides `load_percent` among the components by their CPU time.
-    fn list_members(&self, now: MonotonicTime, load_percent: f32, view: &impl ShardView) -> Vec<Member> {
+    fn list_members(
+        &self,
+        now: MonotonicTime,
+        load_percent: f32,
+        view: &impl ShardView,
+    ) -> Vec<Member> {
         let mut members = Vec::from_iter(self.profiles.iter().map(|(&component, profile)| {
             profile.to_member(now, component, view.get_cpu_percent(component))
         }));

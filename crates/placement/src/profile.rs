@@ -212,7 +212,12 @@ impl Profile {
         weight / self.total_weight.max(f32::MIN_POSITIVE)
     }
 
-    pub fn to_member(&self, now: MonotonicTime, component: ComponentId, load_percent: f32) -> Member {
+    pub fn to_member(
+        &self,
+        now: MonotonicTime,
+        component: ComponentId,
+        load_percent: f32,
+    ) -> Member {
         let (shard, remote_weight) = self.remote_weights.get_heaviest();
         let is_current = self.attracting_peer.is_some() && now < self.last_time + MIN_STAY;
         Member {

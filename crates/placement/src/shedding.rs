@@ -3,7 +3,10 @@
 //! A whole [group](crate::profile) loses no locality by leaving, so it leaves as soon as that evens the loads. That is
 //! how added shards get load. Only an overloaded shard also splits a group.
 
-use crate::{peers::MAX_ACCEPTING_PERCENT, profile::{Member, collect_groups, sum_load, sum_rate}};
+use crate::{
+    peers::MAX_ACCEPTING_PERCENT,
+    profile::{Member, collect_groups, sum_load, sum_rate},
+};
 
 /// A shard with less load sheds nothing.
 pub const MIN_SHEDDING_PERCENT: f32 = 4.0;

@@ -195,7 +195,8 @@ impl ResourceUsage {
 
 impl fmt::Display for PlacementFigures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [move_count, aborted_count] = [self.move_count, self.aborted_move_count].map(Option::unwrap_or_default);
+        let [move_count, aborted_count] =
+            [self.move_count, self.aborted_move_count].map(Option::unwrap_or_default);
         write!(formatter, "{move_count} moves, {aborted_count} aborted")?;
         self.local_fraction.iter().try_for_each(|fraction| {
             write!(formatter, ", {:.1}% of components' messages local", 100.0 * fraction)

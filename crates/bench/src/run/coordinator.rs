@@ -75,7 +75,8 @@ impl<W: Workload> Coordinator<'_, W> {
         };
         ResourceUsage::connect_to_nodes(context).await;
         let (schedule, settling, ramp) = warm_up(context, &mut pool, &mut remotes).await?;
-        let start_us = schedule.measurement_start_us + settling.get_duration_us() + ramp.get_duration_us();
+        let start_us =
+            schedule.measurement_start_us + settling.get_duration_us() + ramp.get_duration_us();
         let scenario = workload.run_scenario(context, &deployment, &mut controller);
         let period = self.run_measured_period(context, start_us, scenario, &pool, &mut remotes);
         let (usage, scenario_result) = tokio::select! {
@@ -141,7 +142,12 @@ impl<W: Workload> Coordinator<'_, W> {
     fn create_report(
         &self,
         context: &Context,
-        (mut measurement, settling, ramp, rate): (Measurement, Vec<SettlingStep>, Vec<StepFigures>, Option<f64>),
+        (mut measurement, settling, ramp, rate): (
+            Measurement,
+            Vec<SettlingStep>,
+            Vec<StepFigures>,
+            Option<f64>,
+        ),
         usage: &ResourceUsage,
         figures: Result<Figures>,
         checker: CheckReport,

@@ -112,13 +112,25 @@ impl RampResult {
         timeline: &mut Timeline,
         class_names: &[&'static str],
     ) -> Vec<StepFigures> {
-        let take_step = |&rate| StepFigures::new(&timeline.take_prefix(self.step_us), self.step_us, Some(rate), class_names);
+        let take_step = |&rate| {
+            StepFigures::new(
+                &timeline.take_prefix(self.step_us),
+                self.step_us,
+                Some(rate),
+                class_names,
+            )
+        };
         self.step_rates.iter().map(take_step).collect()
     }
 }
 
 impl StepFigures {
-    pub fn new(step: &Timeline, step_us: u64, offered_messages_per_second: Option<f64>, class_names: &[&'static str]) -> Self {
+    pub fn new(
+        step: &Timeline,
+        step_us: u64,
+        offered_messages_per_second: Option<f64>,
+        class_names: &[&'static str],
+    ) -> Self {
         let all_classes: Vec<_> = (0..class_names.len()).collect();
         let (_, message_count) = step.count_completions();
         Self {
@@ -132,7 +144,8 @@ impl StepFigures {
 
 impl fmt::Display for StepFigures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (completed, offered) = (self.messages_per_second, self.offered_messages_per_second.unwrap_or_default());
+        let (completed, offered) =
+            (self.messages_per_second, self.offered_messages_per_second.unwrap_or_default());
         write!(formatter, "Ramp        {completed:.0} of {offered:.0} messages/s, p99 in ms:")?;
         for (name, latency) in &self.classes {
             write!(formatter, " {name}={:.1}", latency.p99_ms)?;

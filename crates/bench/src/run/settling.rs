@@ -56,14 +56,17 @@ impl Settling {
         let Some(is_enabled) = self.automatic_placement else { return Ok(()) };
         // This file is also compiled in the tree of release 0.3, whose type has no such variant.
         let request = json!({"set_automatic_placement": {"is_enabled": is_enabled}});
-        let request = serde_json::from_value(request).context("this release cannot move components")?;
+        let request =
+            serde_json::from_value(request).context("this release cannot move components")?;
         Operator::new(&context.client).send_control(request).await?;
         Ok(())
     }
 
     pub(crate) async fn run_steps(&self, context: &Context, start_us: u64) -> SettlingResult {
         let (mut steps, mut move_counts) = (Vec::new(), Vec::new());
-        for end_us in (STEP_US..=self.max_settling_time.as_micros() as u64).step_by(STEP_US as usize) {
+        for end_us in
+            (STEP_US..=self.max_settling_time.as_micros() as u64).step_by(STEP_US as usize)
+        {
             let step = context.clock.sleep_until(start_us + end_us);
             let (usage, ()) = ResourceUsage::measure_during(context, step).await;
             let figures = usage.compute_placement_figures();
@@ -84,7 +87,11 @@ impl SettlingResult {
     }
 
     /// Removes the steps from the start of `timeline`, and returns their figures.
-    pub fn take_steps(&self, timeline: &mut Timeline, class_names: &[&'static str]) -> Vec<SettlingStep> {
+    pub fn take_steps(
+        &self,
+        timeline: &mut Timeline,
+        class_names: &[&'static str],
+    ) -> Vec<SettlingStep> {
         let take_step = |(number, usage): (u64, &ResourceUsage)| {
             let step = timeline.take_prefix(STEP_US);
             SettlingStep {
@@ -101,7 +108,9 @@ impl fmt::Display for SettlingStep {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { end_s, load, resources } = self;
         write!(formatter, "Settling    {end_s} s: {}, p50 in ms:", resources.placement)?;
-        load.classes.iter().try_for_each(|(name, latency)| write!(formatter, " {name}={:.1}", latency.p50_ms))
+        load.classes
+            .iter()
+            .try_for_each(|(name, latency)| write!(formatter, " {name}={:.1}", latency.p50_ms))
     }
 }
 

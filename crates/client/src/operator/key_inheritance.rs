@@ -26,7 +26,7 @@ impl Operator {
         let mut available = Topology::clone(&topology);
         available.shards.retain(|shard, _| {
             map.shards.get(shard).is_some_and(|placement| map.has_quorum(placement))
- && !map.placement.draining_shards.contains(shard)
+                && !map.placement.draining_shards.contains(shard)
         });
         Ok(available.choose_shard().or_else(|_| topology.choose_shard())?)
     }

@@ -12,8 +12,8 @@ use vatwork_abi::{
     },
 };
 use vatwork_types::{
-    format::FormatVersion,
-    ComponentId, ShardId, inspect::ComponentStatus, request::RequestError, session::Capability,
+    ComponentId, ShardId, format::FormatVersion, inspect::ComponentStatus, request::RequestError,
+    session::Capability,
 };
 
 use super::{MAP_POLL_INTERVAL, Operator};

@@ -66,7 +66,11 @@ impl Controller {
         Ok(shard)
     }
 
-    pub(super) fn allocate_shard(&mut self, key: &[u8], is_dedicated: bool) -> Result<ShardId, RequestError> {
+    pub(super) fn allocate_shard(
+        &mut self,
+        key: &[u8],
+        is_dedicated: bool,
+    ) -> Result<ShardId, RequestError> {
         if self.map.shards.len() > MAX_SHARD_COUNT as usize {
             let message = format!("the cluster has the maximum shard_count={MAX_SHARD_COUNT}");
             return Err(RequestError::Conflict { message });

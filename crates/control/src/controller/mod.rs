@@ -256,8 +256,12 @@ impl Controller {
             ControlRequest::SetDraining { node, is_draining } => {
                 self.set_draining(context, node, is_draining)?
             }
-            ControlRequest::SetAutomaticPlacement { is_enabled } => self.set_automatic_placement(context, is_enabled),
-            ControlRequest::SetShardDraining { shard, is_draining } => self.set_shard_draining(context, shard, is_draining)?,
+            ControlRequest::SetAutomaticPlacement { is_enabled } => {
+                self.set_automatic_placement(context, is_enabled)
+            }
+            ControlRequest::SetShardDraining { shard, is_draining } => {
+                self.set_shard_draining(context, shard, is_draining)?
+            }
             ControlRequest::SetReplicaCount { replica_count } => {
                 self.set_replica_count(context, replica_count)?
             }

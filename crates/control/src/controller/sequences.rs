@@ -59,8 +59,12 @@ impl Controller {
             ControlRequest::SetReplicaCount { replica_count } => {
                 self.map.replica_count == replica_count
             }
-            ControlRequest::SetAutomaticPlacement { is_enabled } => self.map.placement.automatic_choice == Some(is_enabled),
-            ControlRequest::SetShardDraining { shard, is_draining } => self.map.placement.draining_shards.contains(&shard) == is_draining,
+            ControlRequest::SetAutomaticPlacement { is_enabled } => {
+                self.map.placement.automatic_choice == Some(is_enabled)
+            }
+            ControlRequest::SetShardDraining { shard, is_draining } => {
+                self.map.placement.draining_shards.contains(&shard) == is_draining
+            }
             ControlRequest::SetDraining { node, is_draining } => {
                 self.map.draining_nodes.contains(&node) == is_draining
             }

@@ -29,7 +29,8 @@ fn set_draining(fixture: &mut Fixture, shard: u32, is_draining: bool) -> Respons
 #[test]
 fn added_nodes_get_shards_until_each_node_leads_one() {
     // The founders, their shards, the nodes afterwards, whether placement is automatic, and the shards afterwards.
-    let cases = [(9, 9, 12, true, 12), (9, 9, 12, false, 9), (3, 6, 6, true, 6), (3, 6, 8, true, 8)];
+    let cases =
+        [(9, 9, 12, true, 12), (9, 9, 12, false, 9), (3, 6, 6, true, 6), (3, 6, 8, true, 8)];
     for (founder_count, shard_count, node_count, is_enabled, expected_count) in cases {
         let mut fixture = create_fixture(founder_count, shard_count, is_enabled);
         add_nodes(&mut fixture, founder_count + 1..=node_count);
@@ -65,7 +66,10 @@ fn draining_is_durable_and_reversible_and_leaves_a_shard() {
     assert!(matches!(response, Response::Refused(RequestError::Conflict { .. })), "{response:?}");
     for shard in [0, 3] {
         let response = set_draining(&mut fixture, shard, true);
-        assert!(matches!(response, Response::Refused(RequestError::NotFound { .. })), "{response:?}");
+        assert!(
+            matches!(response, Response::Refused(RequestError::NotFound { .. })),
+            "{response:?}"
+        );
     }
     assert_eq!(set_draining(&mut fixture, 1, false), Response::Done);
     assert_eq!(set_draining(&mut fixture, 2, true), Response::Done);

@@ -315,14 +315,20 @@ impl Kernel {
 
     fn build_frame(&mut self, peer: ShardId) -> Frame<Bytes> {
         let Channel { next_inbound_sequence, peer_epoch, .. } = *self.get_channel_mut(peer);
-        let (load_percent, placement_report) = (self.get_reported_load(), self.create_placement_report());
+        let (load_percent, placement_report) =
+            (self.get_reported_load(), self.create_placement_report());
         let (link, now) = (self.channels.links.entry(peer).or_default(), self.now.monotonic);
         let (first_sequence, segments) = link
             .transmit_segments(now + self.config.retransmit_timeout, |sequence| {
                 self.store.load_segment_payload(SegmentKey(peer, sequence))
             });
         let has_deferred_segments = self.deferred.get_segment_count(peer) > 0;
-        let signals = Signals { has_deferred_segments, load_percent, placement_report, ..link.take_signals() };
+        let signals = Signals {
+            has_deferred_segments,
+            load_percent,
+            placement_report,
+            ..link.take_signals()
+        };
         self.channels.urgent_peers.extend(link.can_transmit().then_some(peer));
         if !segments.is_empty() {
             self.channels.schedule_tick(now);

@@ -197,7 +197,10 @@ impl Kernel {
             pending_rejection_count,
             pending_cleanup_count,
             is_pinned: self.is_pinned(holder),
-            estimated_pause_ms: self.store.get_live_incarnation(holder).map_or(0, |_| self.estimate_move_pause(holder).as_micros().div_ceil(1000) as u64),
+            estimated_pause_ms: self
+                .store
+                .get_live_incarnation(holder)
+                .map_or(0, |_| self.estimate_move_pause(holder).as_micros().div_ceil(1000) as u64),
             activity: self.activity.get_activity(holder, self.now.monotonic),
         })
     }

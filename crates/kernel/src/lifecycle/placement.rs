@@ -134,11 +134,17 @@ impl Kernel {
     }
 
     /// `component` is an instance of `module`, for which `spawner` has asked.
-    pub(super) fn record_spawn_arrival(&mut self, component: HolderId, module: ModuleHash, spawner: Sender) {
+    pub(super) fn record_spawn_arrival(
+        &mut self,
+        component: HolderId,
+        module: ModuleHash,
+        spawner: Sender,
+    ) {
         let id = (!spawner.holder.is_session()).then(|| spawner.to_component());
         let source = id.map_or(spawner.shard, |id| self.get_location(id));
         let lifetimes = &mut self.lifecycle.placer.lifetimes;
-        let spawner = id.filter(|_| source == self.shard && lifetimes.is_short_lived(module.into()));
+        let spawner =
+            id.filter(|_| source == self.shard && lifetimes.is_short_lived(module.into()));
         lifetimes.record_arrival(component, source, spawner, self.now.monotonic);
     }
 

@@ -21,8 +21,8 @@ use crate::{
     storage::{
         rows::{Component, Event, Lane, Status},
         schema::{
-            ComponentKey, DeciderKey, FreedRootKindKey, HistoryKey, KeyedSpawnKey, PinnedComponentKey, RestoreHookKey,
-            StampsKey, TreeMemberKey, UsageKey,
+            ComponentKey, DeciderKey, FreedRootKindKey, HistoryKey, KeyedSpawnKey,
+            PinnedComponentKey, RestoreHookKey, StampsKey, TreeMemberKey, UsageKey,
         },
     },
     transaction::check_limit,
@@ -62,7 +62,9 @@ impl Kernel {
                 Ok(self.get_location(component))
             }
             Placement::Shard(shard) if self.lifecycle.placer.is_draining(ShardId(shard)) => {
-                let message = format!("shard={shard} is draining: choose another, or run `vatwork cluster undrain-shard`");
+                let message = format!(
+                    "shard={shard} is draining: choose another, or run `vatwork cluster undrain-shard`"
+                );
                 Err(create_failure(&ServiceError::StartFailed { message }))
             }
             Placement::Shard(shard) | Placement::InitialShard(shard) => Some(ShardId(shard))

@@ -178,7 +178,7 @@ impl Kernel {
                 self.queue_call_record(principal.token, &message, is_call);
             }
             self.retain_message(&message);
-            self.count_session_message(&message, options.is_target_cached);
+            self.count_session_message(&message, options.follows_moves || options.is_barrier);
             self.send_message(message);
         }
         Ok(())

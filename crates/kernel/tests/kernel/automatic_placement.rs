@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use vatwork_abi::{codec::Slot, services::*, *};
-use vatwork_types::{
-    ShardId, cluster_map::PlacementSettings, request::Response, session::*,
-};
+use vatwork_types::{ShardId, cluster_map::PlacementSettings, request::Response, session::*};
 
 use crate::support::*;
 
@@ -22,7 +20,9 @@ struct Fixture {
 impl Fixture {
     fn new(shard_count: u32) -> Self {
         let mut client = Client::new(shard_count);
-        let Response::Imported(spawner) = client.run_operation(SessionOperation::Import(Capability::Spawner)) else {
+        let Response::Imported(spawner) =
+            client.run_operation(SessionOperation::Import(Capability::Spawner))
+        else {
             panic!("the Spawner was not imported");
         };
         let mut fixture = Self { client, spawner: Slot(spawner), calls: Vec::new() };
@@ -33,15 +33,23 @@ impl Fixture {
     fn configure_shards(&mut self, is_automatic: bool, dedicated: &[u32], draining: &[u32]) {
         let draining_shards = draining.iter().copied().map(ShardId).collect();
         let settings = PlacementSettings { automatic_choice: Some(is_automatic), draining_shards };
-        let shards = Vec::from_iter(self.client.shards.keys().map(|shard| (ShardId(*shard), dedicated.contains(shard))));
+        let shards = Vec::from_iter(
+            self.client.shards.keys().map(|shard| (ShardId(*shard), dedicated.contains(shard))),
+        );
         for shard in self.client.shards.values_mut() {
             shard.kernel.set_shards(shards.clone());
             shard.kernel.set_placement_settings(&settings);
         }
     }
 
-    fn spawn_module(&mut self, module: ModuleHash, arguments: Value, placement: Placement) -> Spawned {
-        let arguments = SpawnArguments { module, arguments, labels: Default::default(), placement, key: None };
+    fn spawn_module(
+        &mut self,
+        module: ModuleHash,
+        arguments: Value,
+        placement: Placement,
+    ) -> Spawned {
+        let arguments =
+            SpawnArguments { module, arguments, labels: Default::default(), placement, key: None };
         self.client.call_method(self.spawner, SPAWN, arguments)
     }
 
@@ -74,11 +82,17 @@ impl Fixture {
     /// The moves, and the aborted ones.
     fn count_moves(&self) -> (u64, u64) {
         let statistics = self.client.shards.keys().map(|shard| self.client.get_statistics(*shard));
-        statistics.fold((0, 0), |sums, shard| (sums.0 + shard.move_count, sums.1 + shard.aborted_move_count))
+        statistics.fold((0, 0), |sums, shard| {
+            (sums.0 + shard.move_count, sums.1 + shard.aborted_move_count)
+        })
     }
 
     fn count_remote_messages(&self) -> u64 {
-        self.client.shards.keys().map(|shard| self.client.get_statistics(*shard).remote_message_count).sum()
+        self.client
+            .shards
+            .keys()
+            .map(|shard| self.client.get_statistics(*shard).remote_message_count)
+            .sum()
     }
 }
 
@@ -86,7 +100,8 @@ impl Fixture {
 fn components_that_talk_come_together_after_10_s_and_lose_no_message() {
     let mut fixture = Fixture::new(8);
     let pairs = [(2, 3), (4, 5), (7, 6)].map(|shards| {
-        let [caller, callee] = [shards.0, shards.1].map(|shard| fixture.spawn_service(Placement::InitialShard(shard)));
+        let [caller, callee] =
+            [shards.0, shards.1].map(|shard| fixture.spawn_service(Placement::InitialShard(shard)));
         fixture.calls.push((caller.root, "flood", (callee.root, 1)));
         (caller, callee)
     });
@@ -95,7 +110,10 @@ fn components_that_talk_come_together_after_10_s_and_lose_no_message() {
     fixture.run_traffic(30);
     let (move_counts, remote_count) = (fixture.count_moves(), fixture.count_remote_messages());
     fixture.run_traffic(20);
-    assert_eq!((fixture.count_moves(), fixture.count_remote_messages()), (move_counts, remote_count));
+    assert_eq!(
+        (fixture.count_moves(), fixture.count_remote_messages()),
+        (move_counts, remote_count)
+    );
     for (caller, callee) in pairs {
         assert_eq!(fixture.get_host(caller), fixture.get_host(callee));
         assert_eq!(fixture.client.call_method::<u64>(callee.root, "add", 0), 600);
@@ -131,7 +149,11 @@ fn pinned_and_large_components_and_dedicated_and_draining_shards_are_exempt() {
     assert_eq!(others.map(|callee| fixture.get_host(callee)), [3, 5, 3]);
     assert_eq!(fixture.count_moves(), (2, 0));
 
-    fixture.client.call_method::<MoveReport>(pinned.admin, MOVE, MoveArguments { pin: false, ..arguments });
+    fixture.client.call_method::<MoveReport>(
+        pinned.admin,
+        MOVE,
+        MoveArguments { pin: false, ..arguments },
+    );
     fixture.run_traffic(5);
     assert_eq!(fixture.get_host(pinned), 2);
 }
@@ -153,7 +175,8 @@ fn no_move_starts_while_a_shard_is_down() {
         if is_in_map {
             fixture.client.get_shard(3).kernel.set_down_shards([ShardId(4)]);
         } else {
-            let [sender, silent] = [3, 4].map(|shard| fixture.spawn_service(Placement::Shard(shard)));
+            let [sender, silent] =
+                [3, 4].map(|shard| fixture.spawn_service(Placement::Shard(shard)));
             fixture.calls.push((sender.root, "flood", (silent.root, 1)));
             fixture.client.broken_links.insert((4, 3));
         }
@@ -183,10 +206,18 @@ fn frames_of_automatic_placement_do_not_grow_with_the_number_of_shards() {
 /// Its state is the `Spawner` and its children's module. Each call spawns a child, which gets the call's arguments.
 fn run_spawner(guest: &mut Guest, event: Event) -> GuestResult {
     match event {
-        Event::Start { arguments } => guest.write_root(from_value::<(Slot, ModuleHash)>(&arguments))?,
+        Event::Start { arguments } => {
+            guest.write_root(from_value::<(Slot, ModuleHash)>(&arguments))?
+        }
         Event::Message { record, arguments, .. } => {
             let (Slot(target), module) = from_value(&record.value);
-            let request = SpawnArguments { module, arguments, labels: Default::default(), placement: Placement::Any, key: None };
+            let request = SpawnArguments {
+                module,
+                arguments,
+                labels: Default::default(),
+                placement: Placement::Any,
+                key: None,
+            };
             let (method, arguments, reply) = (SPAWN.into(), to_value(request), ReplyMode::OneWay);
             guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
         }
@@ -203,7 +234,11 @@ fn run_contract(guest: &mut Guest, event: Event) -> GuestResult {
             let (target, method, reply) = (arguments.slots[0], "add".into(), ReplyMode::OneWay);
             vec![
                 Syscall::Send { target, method, arguments: to_value(1), reply },
-                Syscall::SetUnorderedTimer { delay_us: 10_000, handler: "exit".into(), context: to_record(()) },
+                Syscall::SetUnorderedTimer {
+                    delay_us: 10_000,
+                    handler: "exit".into(),
+                    context: to_record(()),
+                },
             ]
         }
         _ => vec![Syscall::Exit { reason: "finished".into() }],
@@ -221,9 +256,14 @@ fn messages_of_short_lived_children_count_for_their_spawner() {
     ] {
         let mut fixture = Fixture::new(8);
         let engine = fixture.client.engine.clone();
-        let contract_module = engine.register_module(create_manifest(&[], &["exit"], 1), run_contract);
+        let contract_module =
+            engine.register_module(create_manifest(&[], &["exit"], 1), run_contract);
         let hub_module = engine.register_module(create_manifest(&["spawn"], &[], 1), run_spawner);
-        let hub = fixture.spawn_module(hub_module, to_value((fixture.spawner, contract_module)), placements[0]);
+        let hub = fixture.spawn_module(
+            hub_module,
+            to_value((fixture.spawner, contract_module)),
+            placements[0],
+        );
         let account = fixture.spawn_service(placements[1]);
         fixture.calls.push((hub.root, "spawn", (account.root, 0)));
         fixture.run_traffic(30);

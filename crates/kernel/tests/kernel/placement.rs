@@ -203,8 +203,13 @@ fn no_spawn_enters_a_shard_that_the_cluster_map_reports_as_down() {
 #[test]
 fn draining_shard_gets_no_spawn_until_it_is_undrained() {
     let (mut factory, child) = (Factory::new(3), Child::default());
-    for (draining_shards, expected_counts) in [(vec![ShardId(2)], [15, 0, 15]), (vec![], [25, 11, 25])] {
-        let settings = PlacementSettings { draining_shards: draining_shards.into_iter().collect(), ..Default::default() };
+    for (draining_shards, expected_counts) in
+        [(vec![ShardId(2)], [15, 0, 15]), (vec![], [25, 11, 25])]
+    {
+        let settings = PlacementSettings {
+            draining_shards: draining_shards.into_iter().collect(),
+            ..Default::default()
+        };
         let kernel = &mut factory.client.get_shard(1).kernel;
         kernel.set_shards((1..=3).map(|shard| (ShardId(shard), false)));
         kernel.set_placement_settings(&settings);
@@ -222,7 +227,9 @@ fn only_a_live_component_that_was_spawned_in_a_named_shard_is_pinned() {
     let mut factory = Factory::new(2);
     let short_lived = Child { lifetime_us: Some(1), ..Child::default() };
     factory.spawn_children(1, &short_lived, Placement::Shard(2));
-    for (count, placement) in [(2, Placement::Shard(2)), (4, Placement::InitialShard(2)), (8, Placement::Any)] {
+    for (count, placement) in
+        [(2, Placement::Shard(2)), (4, Placement::InitialShard(2)), (8, Placement::Any)]
+    {
         factory.spawn_children(count, &Child::default(), placement);
     }
     factory.child_module = ModuleHash([1; 32]);

@@ -104,7 +104,8 @@ impl Cluster {
     pub fn new(seed: u64, shard_count: usize, component_count: usize) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let indexes = rand::seq::index::sample(&mut random, component_count, component_count);
-        let create_component = |index| Component { shard: index % shard_count, ..Default::default() };
+        let create_component =
+            |index| Component { shard: index % shard_count, ..Default::default() };
         let mut cluster = Self {
             components: indexes.into_iter().map(create_component).collect(),
             delivery_us: 20.0,
@@ -165,9 +166,16 @@ impl Cluster {
         self.components[operation.target].second_cpu_us += self.delivery_us;
         let mut local_count = 0;
         for &(sender, receiver) in &operation.messages {
-            let [source, destination] = [sender, receiver].map(|index| self.components[index].shard);
-            for (component, peer, shard) in [(sender, receiver, destination), (receiver, sender, source)] {
-                self.record_contact(component, Peer::Component(to_id(peer), ShardId(shard as u32)), component == receiver);
+            let [source, destination] =
+                [sender, receiver].map(|index| self.components[index].shard);
+            for (component, peer, shard) in
+                [(sender, receiver, destination), (receiver, sender, source)]
+            {
+                self.record_contact(
+                    component,
+                    Peer::Component(to_id(peer), ShardId(shard as u32)),
+                    component == receiver,
+                );
             }
             self.components[receiver].second_cpu_us += self.delivery_us;
             if source == destination {
@@ -208,7 +216,11 @@ impl Cluster {
         if has_left {
             component.shard = destination;
             self.figures.move_count += 1;
- self.policies[destination].record_arrival(self.now, request.component, request.series_length);
+            self.policies[destination].record_arrival(
+                self.now,
+                request.component,
+                request.series_length,
+            );
         }
         self.policies[shard].record_move_end(self.now, request.component, has_left);
         self.send_report(destination, shard);

@@ -194,7 +194,11 @@ fn failed_moves_are_repeated_ever_less_often() {
 fn settled_cluster_asks_no_shard_for_its_load_and_an_idle_one_has_no_deadline() {
     let mut traffic = Graph::new(Shape::Chains(50), 100, 0.0, 200);
     let mut cluster = create_cluster(SEEDS[0], 80, &traffic);
-    cluster.components.iter_mut().zip(0..).for_each(|(component, index)| component.shard = index / 50);
+    cluster
+        .components
+        .iter_mut()
+        .zip(0..)
+        .for_each(|(component, index)| component.shard = index / 50);
     let figures = cluster.run_traffic(&traffic, 120);
     assert!(cluster.get_max_load() > 5.0);
     assert_eq!((figures.move_count, figures.report_request_count), (0, 0));

@@ -22,7 +22,11 @@ fn describe_run(name: &str, cluster: &mut Cluster, traffic: &impl Traffic) -> St
 }
 
 fn describe_new_run(name: &str, shard_count: usize, traffic: &impl Traffic) -> String {
-    describe_run(name, &mut Cluster::new(get_seed(), shard_count, traffic.count_components()), traffic)
+    describe_run(
+        name,
+        &mut Cluster::new(get_seed(), shard_count, traffic.count_components()),
+        traffic,
+    )
 }
 
 fn describe_markets(shard_count: usize, cross_share: f64, unrelated_share: f64) -> String {
@@ -59,11 +63,15 @@ fn print_figures_of_every_shape() {
         let mut threads = Vec::new();
         for count in [6, 80] {
             for (cross_share, unrelated_share) in [(0.0, 0.0), (0.1, 0.0), (1.0, 0.0), (0.0, 1.0)] {
-                threads.push(scope.spawn(move || describe_markets(count, cross_share, unrelated_share)));
+                threads.push(
+                    scope.spawn(move || describe_markets(count, cross_share, unrelated_share)),
+                );
             }
-            threads.push(scope.spawn(move || describe_new_run("Lifecycle", count, &Lifecycle::new())));
+            threads
+                .push(scope.spawn(move || describe_new_run("Lifecycle", count, &Lifecycle::new())));
             threads.extend(shapes.map(|(shape, skew)| {
-                let (name, traffic) = (format!("{shape:?} {skew}"), Graph::new(shape, 3000, skew, 2000));
+                let (name, traffic) =
+                    (format!("{shape:?} {skew}"), Graph::new(shape, 3000, skew, 2000));
                 scope.spawn(move || describe_new_run(&name, count, &traffic))
             }));
         }

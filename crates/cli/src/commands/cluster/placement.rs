@@ -95,7 +95,8 @@ pub fn run_placement(arguments: PlacementArguments) -> Result<()> {
         }
         let settings = operator.get_committed_cluster_map().await?.placement;
         let (is_automatic, shards) = (settings.is_automatic(), settings.draining_shards);
-        let mut summary = format!("Automatic placement is {}", if is_automatic { "on" } else { "off" });
+        let mut summary =
+            format!("Automatic placement is {}", if is_automatic { "on" } else { "off" });
         if !shards.is_empty() {
             summary += &format!(". Draining shards: {}", format_list(&shards));
         }
@@ -153,7 +154,9 @@ fn describe_estimates(estimates: &[PauseEstimate]) -> String {
     if !estimates.is_empty() {
         text += ". The longest estimated pauses:";
     }
-    for PauseEstimate { component, shard, estimated_pause_ms } in estimates.iter().take(LISTED_PAUSE_COUNT) {
+    for PauseEstimate { component, shard, estimated_pause_ms } in
+        estimates.iter().take(LISTED_PAUSE_COUNT)
+    {
         text += &format!("\n  {estimated_pause_ms:>6} ms  {component} in shard {shard}");
     }
     text
@@ -165,11 +168,18 @@ struct Loads(BTreeMap<ShardId, (f64, u32)>);
 
 impl Loads {
     /// Keeps `previous` if it has room for `added_percent`, and otherwise takes the least loaded shard.
-    fn choose_destination(&mut self, previous: Option<ShardId>, added_percent: f64) -> Option<ShardId> {
+    fn choose_destination(
+        &mut self,
+        previous: Option<ShardId>,
+        added_percent: f64,
+    ) -> Option<ShardId> {
         let has_room = |shard: &ShardId| self.0[shard].0 + added_percent <= MAX_DESTINATION_PERCENT;
         // Small differences of load matter less than giving each source a destination of its own.
-        let get_rank = |shard: &ShardId| (self.0[shard].0 as u32 / 10, self.0[shard].1, self.0[shard].0 as u32);
-        let shard = previous.filter(has_room).or_else(|| self.0.keys().copied().min_by_key(get_rank))?;
+        let get_rank = |shard: &ShardId| {
+            (self.0[shard].0 as u32 / 10, self.0[shard].1, self.0[shard].0 as u32)
+        };
+        let shard =
+            previous.filter(has_room).or_else(|| self.0.keys().copied().min_by_key(get_rank))?;
         let (load_percent, source_count) = self.0.get_mut(&shard)?;
         *load_percent += added_percent;
         *source_count += u32::from(previous != Some(shard));
@@ -191,7 +201,9 @@ impl Drain<'_> {
         while let Some(cursor) = next_cursor {
             let query = Query::ComponentSearch { filter: ComponentFilter::default(), cursor };
             let report = self.connection.apply_timeout(self.operator.inspect(shard, query)).await?;
-            let Report::ComponentSearch(page) = report else { anyhow::bail!("unexpected report {report:?}") };
+            let Report::ComponentSearch(page) = report else {
+                anyhow::bail!("unexpected report {report:?}")
+            };
             summaries.extend(page.components);
             next_cursor = page.cursor;
         }
@@ -202,7 +214,8 @@ impl Drain<'_> {
     async fn read_loads(&self) -> Result<()> {
         let map = self.connection.apply_timeout(self.operator.get_committed_cluster_map()).await?;
         let loads = map.iter_shared_shards().map(async |shard| {
-            let statistics = tokio::time::timeout(LOAD_TIMEOUT, self.operator.get_shard_statistics(shard));
+            let statistics =
+                tokio::time::timeout(LOAD_TIMEOUT, self.operator.get_shard_statistics(shard));
             Some((shard, (f64::from(statistics.await.ok()?.ok()?.load_percent), 0)))
         });
         let loads = Loads(join_all(loads).await.into_iter().flatten().collect());
@@ -212,7 +225,8 @@ impl Drain<'_> {
 
     /// Moves one component at a time, and returns how many. It ends when two passes in a row find none.
     async fn empty_shard(&self, shard: ShardId) -> Result<usize> {
-        let (mut move_count, mut failed_pass_count, mut was_empty, mut destination) = (0, 0, false, None);
+        let (mut move_count, mut failed_pass_count, mut was_empty, mut destination) =
+            (0, 0, false, None);
         loop {
             let summaries = self.list_components(shard).await?;
             if summaries.is_empty() && was_empty {
@@ -220,17 +234,22 @@ impl Drain<'_> {
             }
             was_empty = summaries.is_empty();
             eprintln!("Components in shard {shard}: {}", summaries.len());
-            let (pass_move_count, error) = self.run_pass(shard, &summaries, &mut destination).await?;
+            let (pass_move_count, error) =
+                self.run_pass(shard, &summaries, &mut destination).await?;
             move_count += pass_move_count;
             failed_pass_count = if pass_move_count == 0 { failed_pass_count + 1 } else { 0 };
             match error {
-                Some((component, Error::Service(ServiceError::PauseTooLong { estimated_ms, .. }))) if pass_move_count == 0 => {
+                Some((
+                    component,
+                    Error::Service(ServiceError::PauseTooLong { estimated_ms, .. }),
+                )) if pass_move_count == 0 => {
                     anyhow::bail!(
                         "component={component} of shard={shard} would pause for estimated_ms={estimated_ms}: accept that with --max-pause-ms"
                     )
                 }
                 Some((component, error)) if failed_pass_count >= MAX_FAILED_PASS_COUNT => {
-                    return Err(error).context(format!("cannot move component={component} from shard={shard}"));
+                    return Err(error)
+                        .context(format!("cannot move component={component} from shard={shard}"));
                 }
                 _ => tokio::time::sleep(PASS_DELAY).await,
             }
@@ -253,12 +272,19 @@ impl Drain<'_> {
             );
             let cpu_percent = summary.activity.recent_cpu_us_per_s as f64 / 10_000.0;
             *destination = self.loads.borrow_mut().choose_destination(*destination, cpu_percent);
-            let ShardId(shard) = destination.context("no shard that could get components has answered")?;
-            let arguments = MoveArguments { shard, max_pause_ms: Some(self.max_pause_ms), pin: summary.is_pinned };
+            let ShardId(shard) =
+                destination.context("no shard that could get components has answered")?;
+            let arguments = MoveArguments {
+                shard,
+                max_pause_ms: Some(self.max_pause_ms),
+                pin: summary.is_pinned,
+            };
             match self.move_component(summary, arguments).await? {
                 Ok(()) => (move_count, abort_count) = (move_count + 1, 0),
                 Err(Error::Service(ServiceError::AlreadyTerminated)) => {}
-                Err(error @ Error::Service(ServiceError::PauseTooLong { .. })) => failure = Some((summary.component, error)),
+                Err(error @ Error::Service(ServiceError::PauseTooLong { .. })) => {
+                    failure = Some((summary.component, error))
+                }
                 Err(error) => {
                     (failure, *destination) = (Some((summary.component, error)), None);
                     abort_count += 1;
@@ -272,11 +298,21 @@ impl Drain<'_> {
     }
 
     /// The outer error is a timeout, after which the move may still happen.
-    async fn move_component(&self, summary: &ComponentSummary, arguments: MoveArguments) -> Result<Result<(), Error>> {
-        let (component, timeout) = (summary.component, Duration::from_secs(self.connection.timeout));
+    async fn move_component(
+        &self,
+        summary: &ComponentSummary,
+        arguments: MoveArguments,
+    ) -> Result<Result<(), Error>> {
+        let (component, timeout) =
+            (summary.component, Duration::from_secs(self.connection.timeout));
         let timeout = timeout.saturating_add(Duration::from_millis(self.max_pause_ms));
-        let result = tokio::time::timeout(timeout, self.operator.move_component(component, arguments)).await;
-        Ok(result.with_context(|| format!("the move of component={component} exceeded timeout={timeout:?}"))?.map(drop))
+        let result =
+            tokio::time::timeout(timeout, self.operator.move_component(component, arguments)).await;
+        Ok(result
+            .with_context(|| {
+                format!("the move of component={component} exceeded timeout={timeout:?}")
+            })?
+            .map(drop))
     }
 }
 
@@ -286,7 +322,11 @@ mod tests {
 
     #[test]
     fn each_source_fills_a_destination_of_its_own_up_to_the_ceiling() {
-        let mut loads = Loads([(1, 45.0), (2, 3.0), (3, 1.0)].map(|(shard, percent)| (ShardId(shard), (percent, 0))).into());
+        let mut loads = Loads(
+            [(1, 45.0), (2, 3.0), (3, 1.0)]
+                .map(|(shard, percent)| (ShardId(shard), (percent, 0)))
+                .into(),
+        );
         let [first, second] = [(); 2].map(|()| loads.choose_destination(None, 0.0));
         assert_eq!([first, second], [Some(ShardId(3)), Some(ShardId(2))]);
         assert_eq!(loads.choose_destination(first, 40.0), first);

@@ -95,7 +95,9 @@ impl Kernel {
     }
 
     pub(super) fn schedule_placement_step(&mut self) {
-        if let Some(time) = self.lifecycle.placer.policy.as_ref().and_then(|policy| policy.get_deadline()) {
+        if let Some(time) =
+            self.lifecycle.placer.policy.as_ref().and_then(|policy| policy.get_deadline())
+        {
             self.wake_task_at(PLACEMENT_TASK, time);
         }
     }
@@ -105,12 +107,14 @@ impl Kernel {
         let now = self.now.monotonic;
         let are_all_shards_available = self.lifecycle.placer.down_shards.is_empty()
             && !self.channels.iter_heads().any(|(peer, _)| self.channels.is_stalled(peer, now));
-        let request = policy.poll_move(now, &mut KernelView { kernel: self, are_all_shards_available });
+        let request =
+            policy.poll_move(now, &mut KernelView { kernel: self, are_all_shards_available });
         if let Some(Move { component, destination, series_length, reason }) = request {
             tracing::debug!(shard = %self.shard, %component, %destination, ?reason, "starting an automatic move");
             let max_pause = Duration::from_millis(DEFAULT_MAX_PAUSE_MS);
             let hint = MoveHint { series_length };
-            if self.start_move(self.get_holder_id(component), destination, max_pause, hint).is_err() {
+            if self.start_move(self.get_holder_id(component), destination, max_pause, hint).is_err()
+            {
                 policy.record_move_end(now, component, false);
             }
         }
@@ -121,7 +125,9 @@ impl Kernel {
     pub(crate) fn admit_move(&self) -> Result<(), String> {
         match self.create_placement_report() {
             None => Err("it takes no part in automatic placement".to_owned()),
-            Some(LoadReport { load_percent, .. }) if f32::from(load_percent) > MAX_ACCEPTING_PERCENT => {
+            Some(LoadReport { load_percent, .. })
+                if f32::from(load_percent) > MAX_ACCEPTING_PERCENT =>
+            {
                 Err(format!("it has load_percent={load_percent}"))
             }
             Some(_) => Ok(()),

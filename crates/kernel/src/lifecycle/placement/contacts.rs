@@ -19,7 +19,8 @@ fn find_receiver(message: &Message) -> Option<ComponentId> {
 impl Kernel {
     /// `message` is on its way to its target, in this shard or another.
     pub(crate) fn count_routed_message(&mut self, message: &Message) {
-        let Some(receiver) = find_receiver(message).filter(|_| !message.sender.holder.is_session()) else {
+        let Some(receiver) = find_receiver(message).filter(|_| !message.sender.holder.is_session())
+        else {
             return;
         };
         let (sender, shard) = (message.sender.to_component(), self.get_location(receiver));
@@ -64,7 +65,13 @@ impl Kernel {
             }
         }
         let (now, contact) = (self.now.monotonic, Contact { component, peer, is_inbound });
-        if self.lifecycle.placer.policy.as_mut().is_some_and(|policy| policy.add_sample(now, contact)) {
+        if self
+            .lifecycle
+            .placer
+            .policy
+            .as_mut()
+            .is_some_and(|policy| policy.add_sample(now, contact))
+        {
             self.schedule_placement_step();
         }
     }
@@ -72,6 +79,10 @@ impl Kernel {
     /// A short-lived child starts beside its spawner, so its messages count as the spawner's.
     fn find_representative(&self, component: ComponentId) -> ComponentId {
         let holder = self.get_holder_id(component);
-        self.lifecycle.placer.lifetimes.find_spawner(holder, self.now.monotonic).unwrap_or(component)
+        self.lifecycle
+            .placer
+            .lifetimes
+            .find_spawner(holder, self.now.monotonic)
+            .unwrap_or(component)
     }
 }

@@ -48,11 +48,20 @@ pub struct Lifetimes {
 }
 
 impl Lifetimes {
-    pub fn record_arrival(&mut self, component: HolderId, source: ShardId, spawner: Option<ComponentId>, now: MonotonicTime) {
+    pub fn record_arrival(
+        &mut self,
+        component: HolderId,
+        source: ShardId,
+        spawner: Option<ComponentId>,
+        now: MonotonicTime,
+    ) {
         if self.young_components.len() == MAX_YOUNG_COUNT {
             self.young_components.pop_first();
         }
-        self.young_components.insert(component, YoungComponent { end_time: now + MAX_SHORT_LIFETIME, source, spawner });
+        self.young_components.insert(
+            component,
+            YoungComponent { end_time: now + MAX_SHORT_LIFETIME, source, spawner },
+        );
     }
 
     pub fn find_spawner(&self, component: HolderId, now: MonotonicTime) -> Option<ComponentId> {
