@@ -169,6 +169,96 @@ paths:
       summary: Ask whether a proof shows that the object's owner terminated
       responses: *outcome
 
+  /v1/modules:
+    post:
+      operationId: uploadModule
+      summary: Store a module, and get its hash as `module`
+      requestBody:
+        content:
+          application/wasm:
+            schema: { type: string, format: binary, maxLength: 8388608 }
+      responses: &report
+        "200":
+          description: What the summary names.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/rollouts:
+    get:
+      operationId: listRollouts
+      summary: List the `rollouts`, oldest first
+      responses: *report
+    post:
+      operationId: startRollout
+      summary: Start a release or a rollback, once for each Idempotency-Key, and get the rollout with its `id`
+      requestBody: &plan
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/RolloutPlan" }
+      responses: *report
+  /v1/rollouts/dry-run:
+    post:
+      operationId: previewRollout
+      summary: Do a dry run of every upgrade, and get the totals, `warnings` and `failures`
+      requestBody: *plan
+      responses: *report
+  /v1/rollouts/{rollout}:
+    parameters: &rollout
+      - { name: rollout, in: path, required: true, schema: { type: integer } }
+    get:
+      operationId: getRollout
+      summary: Read the `state`, `progress`, `halt_reason` and `observation.methods`
+      responses: *report
+  /v1/rollouts/{rollout}/targets:
+    parameters: *rollout
+    get:
+      operationId: listRolloutTargets
+      summary: List the `targets` and their outcomes
+      responses: *report
+  /v1/rollouts/{rollout}/promote:
+    parameters: *rollout
+    post:
+      operationId: promoteRollout
+      summary: Start the next stage of a rollout that is awaiting_promotion
+      responses: *report
+  /v1/rollouts/{rollout}/resume:
+    parameters: *rollout
+    post:
+      operationId: resumeRollout
+      summary: Continue an interrupted rollout, or with `force` a halted one
+      requestBody:
+        content:
+          application/json:
+            schema: { type: object, properties: { force: { type: boolean } } }
+      responses: *report
+  /v1/rollouts/{rollout}/abort:
+    parameters: *rollout
+    post:
+      operationId: abortRollout
+      summary: End a rollout permanently
+      responses: *report
+  /v1/tags:
+    get:
+      operationId: listModuleTags
+      summary: List the `tags` and their modules
+      responses: *report
+  /v1/tags/{tag}:
+    parameters:
+      - { name: tag, in: path, required: true, schema: { type: string, pattern: "^[a-z0-9._-]{1,28}$" } }
+    put:
+      operationId: setModuleTag
+      summary: Make later spawns with the tag get a module
+      requestBody:
+        content:
+          application/json:
+            schema: { type: object, required: [module], properties: { module: { type: string } } }
+      responses: *report
+    delete:
+      operationId: deleteModuleTag
+      summary: Delete a tag
+      responses: *report
+
 components:
   securitySchemes:
     token: { type: http, scheme: bearer }
@@ -225,6 +315,29 @@ components:
             properties:
               error: { $ref: "#/components/schemas/Error" }
   schemas:
+    RolloutPlan:
+      description: Either `module` with `from`, `labels` or `tag`, or else `rollback_of`. See rollouts.md.
+      type: object
+      additionalProperties: false
+      properties:
+        module: { type: string }
+        from: { type: string }
+        labels: { type: object, additionalProperties: { type: string } }
+        tag: { type: string }
+        rollback_of: { type: integer }
+        description: { type: string }
+        arguments: { $ref: "#/components/schemas/Value" }
+        stages: { type: array, items: { type: string }, examples: [["5", "10%", "100%"]] }
+        soak_duration_ms: { type: integer, default: 30000 }
+        concurrency: { type: integer }
+        max_failure_count: { type: integer }
+        max_trap_count: { type: integer }
+        max_error_increase: { type: integer, default: 1 }
+        max_slowdown: { type: integer, default: 3 }
+        manual_promotion: { type: boolean }
+        rollback_on_halt: { type: boolean }
+        allow_removed_methods: { type: boolean }
+        allow_irreversible: { type: boolean }
     Value:
       description: >-
         Any JSON value, nested at most 64 deep. Integers are exact up to 128 bits. An object whose only

@@ -21,6 +21,7 @@ open bugs.
 - [Scans over deleted rows](design/bounded-scans.md)
 - [The build states what the kernel used to infer](design/build-checks.md)
 - [One budget for the row caches](design/cache-budget.md)
+- [Judging canaries by their methods](design/canary-analysis.md)
 - [No call runs after an unread refusal](design/chains-of-calls.md)
 - [The changes of 0.3, and what each cost](design/changes-of-0.3.md)
 - [Coalescing a client's frames](design/client-coalescing.md)
@@ -115,7 +116,7 @@ open bugs.
 - [Retry storms: pacing, a background class, back-off and quotas](design/retry-storm.md)
 - [RocksDB as the log and the state store](design/rocksdb-stores.md)
 - [Stalls in a rolling restart](design/rolling-restarts.md)
-- [Rollouts: stored by the control group, performed by clients](design/rollouts.md)
+- [Rollouts: stored by the control group, driven beside its leader](design/rollouts.md)
 - [The roofline of one message](design/roofline.md)
 - [Halving the hub's cost for one waiter](design/row-pipeline.md)
 - [Scaling to 80 machines and 360 nodes](design/scaling-out.md)

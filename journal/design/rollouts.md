@@ -1,24 +1,55 @@
-# Rollouts: stored by the control group, performed by clients
+# Rollouts: stored by the control group, driven beside its leader
 
 ## Problem
 
 Hundreds of upgrades must proceed in stages, stop when something is wrong, and survive the death of the command or of any node. An upgrade
 is not idempotent: a second one starts another incarnation and rejects the component's promises again.
 
-## Options
+Until 0.4 the command performed the steps. A killed pipeline left its canaries unobserved, the pipeline needed an operator token to import each
+`Admin`, and HTTP and Python would each have needed their own driver.
 
-Only the last was built. The others were reasoned about.
+## Who drives
 
 | Option | Cost |
 |---|---|
-| The control group's leader performs the upgrades | It would continue without a command, but the controller would need sessions, resends and queries to every shard: a second client inside a sans-IO core. |
-| One command holds a lease | A paused holder still sends its requests, so fencing is needed anyway. Resuming after a crash waits for the lease. |
-| Commands claim single components | Two commands double the concurrency, and the claims of a dead one need a timeout. |
-| **One cursor, and `expected_incarnation` as the fence** | A batch waits for its slowest upgrade, and nothing advances without a command. |
+| The command, with one cursor and `expected_incarnation` as the fence (0.1 to 0.3) | The above. A batch also waits for its slowest upgrade, so one unavailable shard stopped all others. |
+| One command holds a lease, or commands claim single components | A paused holder still sends its requests, so fencing is needed anyway. Nothing advances without a command. |
+| The controller itself | It would need sessions, resends and queries to every shard: a second client inside a sans-IO core. |
+| A component that holds the `Admin`s | It needs a search and statistics that components must not have, and a shard of its own that can fail. |
+| **A client task in the node that leads the control group** | The simulator does not run it, and follows its protocol with two competing drivers instead. |
 
-Every command derives the same batch from the cursor. Whoever loses the race gets `IncarnationMismatch`, and reads the component's history
-to tell the rollout's upgrade from another one. The same path recovers a batch that was performed and never recorded. State changes carry a
-revision, because a resent `Resume` would otherwise end a later halt.
+The gateway already had an in-process client for HTTP. The cluster map lists the active rollouts, so an idle cluster polls nothing.
+A deposed leader's driver can overlap with its successor, and the old fence makes that harmless: whoever loses the race gets `IncarnationMismatch`, and reads
+the component's history to tell the rollout's upgrade from another one. Commands carry a revision, because a resent `Resume` would otherwise end a later halt.
+
+The driver has a token ID of its own, and the controller checks the starter's scope once. Acting as the starter was rejected: a token that expires after an hour
+would stop the rollout, and its automatic rollback, at an arbitrary point.
+
+A restored backup would continue its rollout by itself, although that release may be the reason for the restore. So a restore, a forced recovery and the
+conversion from 0.3 *interrupt* it.
+
+## No cursor
+
+Outcomes are recorded by index, so the driver passes over a silent shard's targets. The cursor had also told a rollback which upgrades could be in flight.
+`BeginBatch` now stores that before the requests, which costs one more commit for each batch. Cancelling the key in every pending target instead would take
+6,000 commits to roll back three canaries. The same step is refused after an abort, which closes the race of [a batch that started after it](../bugs/batch-starts-after-abort.md).
+
+A silent shard costs one timeout of 5 s, or none if the map shows it without a majority. One probe then stays outstanding, and no other request is sent.
+
+## Irreversible releases
+
+The driver does one dry run for each previous module, and refuses on its warnings. An option of the upgrade would save that run, but `UpgradeOptions` is part of
+components' stored and declared types. The warnings depend only on the two modules, so one run is enough. An added field without `UnknownFields` counts too:
+its warning does not start with `irreversible`, but the rollback is refused for every component that has used the field.
+
+## Module tags
+
+A tag must reach every spawn without a request. The cluster map already reaches every kernel, so it holds the tags. A new argument of `spawn` would have needed
+every factory to be rebuilt. Instead a tag has the form of a `ModuleHash`, which existing factories store and pass on.
+
+The tag moves after the last reachable target, so a halt in any stage leaves it unmoved. The driver then waits until each shard resolves the tag to the new
+module, and searches that shard once more. A spawn resolves the tag at each attempt of its `start`, not on arrival, so a spawn that waits for its module is not missed.
+Fetching the new module into every shard at the move was rejected: the shards that had the old one have just upgraded their components, and so have the new one.
 
 ## Late outcomes and the failure limit
 
@@ -39,7 +70,7 @@ one's last traps, which halts exactly the rollout that fixes them. One read afte
 A check lists every component. One after each batch would read 375 × 6,000 summaries for 6,000 components, so the next check waits four
 times as long as the quickest one took.
 
-## Measurements
+## Measurements of the command as the driver (0.1)
 
 Release build, three local nodes, idle counters, one canary, no soak. Other work kept the 32 cores at a load average of 95-125, so these
 are upper bounds. Seconds for the whole command, with the configurations alternating:

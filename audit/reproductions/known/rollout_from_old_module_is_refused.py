@@ -16,7 +16,8 @@ def reproduce():
     old_hash = cluster.deploy_component("counter", OLD_MODULE)["module"]
     cluster.convert_with_old_modules()
     selector = old_hash if IS_CONTROL else OLD_MODULE
-    result = cluster.run_command("rollout", "start", COUNTER_V1, "--from", selector, "--soak", "0s")
+    options = ["--from", selector, "--soak", "0s", "--allow-irreversible"]
+    result = cluster.run_command("rollout", "start", COUNTER_V1, *options)
     module = cluster.query_json("inspect", "counter")["summary"]["module"]
     return module == old_hash, f"{module=:.12} {old_hash=:.12} {result=}"
 

@@ -43,7 +43,7 @@ def run_scenario():
         for _ in range(count):
             assert "defect of version 2" in cluster.run_command("call", name, "trap_in_v2").stderr
 
-    start = cluster.start_command("rollout", "start", new_module, "--from", old_module, "--canary", 2, "--soak", "10s")
+    start = cluster.start_command("rollout", "start", new_module, "--from", old_module, "--canary", 2, "--soak", "60s")
     assert wait_until(is_soaking, 60)
     is_unchecked = "--unchecked" in sys.argv
     if is_unchecked:

@@ -33,7 +33,7 @@ def run_scenario():
     cluster.start_nodes()
     assert wait_until(lambda: all(cluster.call_method(name, "get_version") == 2 for name in NAMES), 20)
     rollback = cluster.run_command("rollout", "rollback", 1)
-    for component in [] if IS_CONTROL else re.findall(r"`vatwork rollback (\S+)`", rollback.stderr):
+    for component in [] if IS_CONTROL else re.findall(r"`vatwork rollback (\S+)`", rollback.stdout):
         cluster.query_json("rollback", component)
     versions = [cluster.call_method(name, "get_version") for name in NAMES]
     return rollback.returncode == 0 and 2 not in versions, f"versions={versions} after {rollback}"

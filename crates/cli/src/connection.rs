@@ -87,10 +87,7 @@ async fn connect_client(config: &ClientConfig) -> Result<Client, Error> {
 
 /// Accepts a component's name or its ID.
 pub async fn resolve_component(operator: &Operator, name_or_id: &str) -> Result<ComponentId> {
-    match name_or_id.parse() {
-        Ok(component) => Ok(component),
-        Err(_) => Ok(operator.get_client().resolve_name(name_or_id).await?),
-    }
+    Ok(operator.resolve_component(name_or_id).await?)
 }
 
 /// The arguments of every command that concerns one component.

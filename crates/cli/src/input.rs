@@ -1,19 +1,61 @@
 //! Modules, JSON arguments and labels given on the command line.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io::{self, Read},
     path::Path,
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
-use vatwork_abi::{LocalName, Manifest, Value, limits::MAX_MODULE_BYTES};
+use anyhow::{Context, Result, ensure};
+use vatwork_abi::{LocalName, Manifest, ModuleHash, Value, limits::MAX_MODULE_BYTES};
 use vatwork_api::json::{MAX_JSON_BYTES, parse_json};
-use vatwork_client::{Operator, Reference, Session};
-use vatwork_types::session::Capability;
+use vatwork_client::Operator;
 
-use crate::connection::resolve_component;
+/// A module argument: a file, an uploaded module's hash, or `tag:NAME`.
+pub enum ModuleSource {
+    File(Vec<u8>, Box<Manifest>),
+    Stored(ModuleHash),
+}
+
+impl ModuleSource {
+    pub fn read(text: &str) -> Result<Self> {
+        match text.parse() {
+            Ok(module) if !Path::new(text).exists() => Ok(Self::Stored(module)),
+            _ => {
+                read_module(text.as_ref()).map(|(wasm, manifest)| Self::File(wasm, manifest.into()))
+            }
+        }
+    }
+
+    /// For a tag, this stays the same when the tag moves.
+    pub fn get_hash(&self) -> ModuleHash {
+        match self {
+            Self::File(wasm, _) => vatwork_types::hash_module(wasm),
+            Self::Stored(module) => *module,
+        }
+    }
+
+    /// Empty, or the package and its version followed by a comma.
+    pub fn describe_version(&self) -> String {
+        match self {
+            Self::File(_, manifest) => format!("{} {}, ", manifest.name, manifest.version),
+            Self::Stored(_) => String::new(),
+        }
+    }
+
+    /// Uploads a file, and resolves a tag.
+    pub async fn store_module(&self, operator: &Operator) -> Result<ModuleHash> {
+        match self {
+            Self::File(wasm, _) => Ok(operator.upload_module(wasm.clone()).await?),
+            Self::Stored(module) => match module.get_tag() {
+                None => Ok(*module),
+                Some(tag) => (operator.list_module_tags().await?.remove(tag))
+                    .with_context(|| format!("tag={tag:?} does not exist; see `vatwork tag list`")),
+            },
+        }
+    }
+}
 
 /// Reads and validates a module, so that nothing invalid is uploaded.
 pub fn read_module(path: &Path) -> Result<(Vec<u8>, Manifest)> {
@@ -24,7 +66,7 @@ pub fn read_module(path: &Path) -> Result<(Vec<u8>, Manifest)> {
 }
 
 /// The file need not hold a module that can run.
-pub fn hash_module_file(path: &Path) -> Result<vatwork_abi::ModuleHash> {
+pub fn hash_module_file(path: &Path) -> Result<ModuleHash> {
     Ok(vatwork_types::hash_module(&read_file(path, MAX_MODULE_BYTES)?))
 }
 
@@ -81,44 +123,6 @@ fn read_bounded(reader: impl Read, max_bytes: usize) -> Result<Vec<u8>> {
     Ok(contents)
 }
 
-/// Imports into `session` what each `$ref` of `arguments` designates.
-pub async fn resolve_references(
-    operator: &Operator,
-    session: &Session,
-    Value { body, slots }: Value<String>,
-) -> Result<Value<Reference>> {
-    let slots = try_join_all(slots.iter().map(|text| resolve_reference(operator, session, text)));
-    Ok(Value { body, slots: slots.await? })
-}
-
-async fn resolve_reference(
-    operator: &Operator,
-    session: &Session,
-    text: &str,
-) -> Result<Reference> {
-    let capability = match (text.split_once(':'), text.parse()) {
-        (_, Ok(local_name)) => return Ok(session.restore_reference(local_name)),
-        (Some(("root", component)), _) => return import_root(session, component).await,
-        (Some(("admin", component)), _) => {
-            Capability::Admin(resolve_component(operator, component).await?)
-        }
-        _ if text == "spawner" => Capability::Spawner,
-        _ => bail!(
-            "invalid $ref {text:?}: expected root:COMPONENT, admin:COMPONENT, spawner, or a local \
-             name such as object:3.17"
-        ),
-    };
-    Ok(session.import(capability).await?)
-}
-
-/// A client token can import a root by name only.
-pub async fn import_root(session: &Session, name_or_id: &str) -> Result<Reference> {
-    Ok(match name_or_id.parse() {
-        Ok(component) => session.import(Capability::Root(component)).await?,
-        Err(_) => session.import_name(name_or_id).await?,
-    })
-}
-
 /// Identifies a command by its `parameters`, so that a repetition can recognize its effect.
 pub fn compute_fingerprint(parameters: &impl serde::Serialize) -> String {
     let json = serde_json::to_vec(parameters).expect("a command's parameters are serializable");
@@ -128,4 +132,12 @@ pub fn compute_fingerprint(parameters: &impl serde::Serialize) -> String {
 pub fn parse_label(text: &str) -> Result<(String, String)> {
     let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
     Ok((key.to_owned(), value.to_owned()))
+}
+
+pub fn collect_labels(pairs: &[(String, String)]) -> Result<BTreeMap<String, String>> {
+    let mut labels = BTreeMap::new();
+    for (key, value) in pairs {
+        ensure!(labels.insert(key.clone(), value.clone()).is_none(), "--label repeats key={key:?}");
+    }
+    Ok(labels)
 }

@@ -50,8 +50,8 @@ pub use error::{Error, Result};
 pub use followed_root::FollowedRoot;
 pub use operator::{
     ClusterSurvey, Deployment, DeploymentIdentity, DeploymentOutcome, EncodedArguments, Operator,
-    Placement, SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments, TokenSummary,
-    collect_pages,
+    Placement, ROLLOUT_POLL_INTERVAL, SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments,
+    TokenSummary, collect_pages,
 };
 pub use pending::Pending;
 pub use pool::SessionPool;

@@ -4,8 +4,8 @@
 //! The rows come from two captures. Names and rollouts refer to components and their upgrades, so
 //! they are captured *before* the shards. A shard refers to modules, so modules, the audit log
 //! and the history of tokens are captured *after* them. The former rows describe the time of the
-//! shards' cut only if the later capture has them unchanged. A rollout's progress may be earlier, as
-//! after an interrupted command, because each upgrade records which rollout requested it. Its
+//! shards' cut only if the later capture has them unchanged. A rollout's progress may be earlier,
+//! because each upgrade records which rollout requested it. Its
 //! state may not, because nothing else records an abort or a halt.
 
 use std::collections::BTreeSet;
@@ -38,7 +38,7 @@ pub struct ClusterOutline {
 }
 
 impl ClusterOutline {
-    /// Whether both captures have the same shards, names, states of rollouts and restores.
+    /// Whether both captures have the same shards, names, tags, states of rollouts and restores.
     pub fn has_same_rows(&self, other: &Self) -> bool {
         (&self.shards, &self.restore, &self.copied_rows)
             == (&other.shards, &other.restore, &other.copied_rows)
@@ -53,8 +53,16 @@ impl ClusterOutline {
                 return true;
             }
             if Table::MapElements.contains_key(key) {
-                let MapChange::Shard(shard, Some(_)) = decode_row(value) else { return false };
-                return shard != ShardId::CONTROL && self.shards.insert(shard);
+                return match decode_row(value) {
+                    MapChange::Shard(shard, Some(_)) => {
+                        shard != ShardId::CONTROL && self.shards.insert(shard)
+                    }
+                    MapChange::ModuleTag(..) => {
+                        self.copied_rows.insert(key.to_vec(), value.to_vec());
+                        true
+                    }
+                    _ => false,
+                };
             }
             if Table::Restore.contains_key(key) {
                 self.restore = Some(decode_row(value));

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vatwork_types::{
-    ClientId, NodeId, ShardId, TokenId,
+    ClientId, NodeId, RolloutId, ShardId, TokenId,
+    abi::ModuleHash,
     cluster_map::{ClusterMap, NodeDescriptor, ShardPlacement, TokenRecord},
     format::FormatVersion,
     recovery::PendingRecovery,
@@ -38,6 +39,8 @@ pub(crate) enum MapChange {
     TokenExpiry(TokenId, Option<u64>),
     AutomaticPlacement(Option<bool>),
     DrainingShard(ShardId, bool),
+    ActiveRollout(RolloutId, bool),
+    ModuleTag(String, Option<ModuleHash>),
 }
 
 impl MapChange {
@@ -79,6 +82,10 @@ impl MapChange {
             Self::DrainingShard(shard, is_member) => {
                 set_member(&mut map.placement.draining_shards, shard, is_member)
             }
+            Self::ActiveRollout(rollout, is_member) => {
+                set_member(&mut map.active_rollouts, rollout, is_member)
+            }
+            Self::ModuleTag(tag, module) => set_entry(&mut map.module_tags, tag, module),
             Self::PendingRecovery(shard, recovery) => {
                 set_entry(&mut map.pending_recoveries, shard, recovery)
             }
@@ -146,6 +153,12 @@ impl MapDelta {
                 &next.placement.draining_shards,
                 MapChange::DrainingShard,
             ))
+            .chain(diff_members(
+                &base.active_rollouts,
+                &next.active_rollouts,
+                MapChange::ActiveRollout,
+            ))
+            .chain(diff_entries(&base.module_tags, &next.module_tags, MapChange::ModuleTag))
             .collect();
         Self { base_version: base.version, changes }
     }
@@ -175,7 +188,7 @@ fn set_member<K: Ord>(members: &mut BTreeSet<K>, key: K, is_member: bool) {
     }
 }
 
-fn diff_entries<K: Ord + Copy, V: Clone + PartialEq>(
+fn diff_entries<K: Ord + Clone, V: Clone + PartialEq>(
     base: &BTreeMap<K, V>,
     next: &BTreeMap<K, V>,
     create_change: fn(K, Option<V>) -> MapChange,
@@ -184,7 +197,7 @@ fn diff_entries<K: Ord + Copy, V: Clone + PartialEq>(
     let changed_keys = next.keys().filter(|key| base.get(key) != next.get(key));
     removed_keys
         .chain(changed_keys)
-        .map(|key| create_change(*key, next.get(key).cloned()))
+        .map(|key| create_change(key.clone(), next.get(key).cloned()))
         .collect()
 }
 

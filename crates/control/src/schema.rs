@@ -16,7 +16,7 @@
 //! | `k`, token, key of `RecordAction` | the audit sequence |
 //! | `r`, rollout | `Rollout` |
 //! | `t`, rollout, index | `TargetStatus` |
-//! | `q`, key of `RolloutRequest::Create` | `RolloutId` |
+//! | `q`, key of `RolloutRequest::Start` | `RolloutId` |
 //! | `o` | the last `RolloutId` |
 //! | `b` | `RestoreProgress` |
 //! | `d`, shard | a `ShardId` that is dedicated in the restored backup |
@@ -150,6 +150,8 @@ pub fn encode_element_suffix(change: &MapChange) -> Vec<u8> {
         MapChange::TokenExpiry(token, _) => (150, token.0),
         MapChange::AutomaticPlacement(_) => (111, 0),
         MapChange::DrainingShard(shard, _) => (112, shard.0.into()),
+        MapChange::ActiveRollout(rollout, _) => (121, rollout.0),
+        MapChange::ModuleTag(tag, _) => return [&[122], tag.as_bytes()].concat(),
     };
     [&[kind][..], &id.to_be_bytes()].concat()
 }

@@ -9,13 +9,14 @@ use vatwork_client::{Client, Operator, get_unix_time_us};
 use vatwork_types::{
     ComponentId, ProcessId, SessionId, ShardId,
     backup::{BackupRequest, CAPTURE_ACTION, CutStep, RestoreStep},
-    control::{ActionBatch, ControlRequest},
+    control::{ActionBatch, ControlRequest, ControlResponse},
     inspect::{Query, Report},
     request::{RequestBody, RequestError, Response, ShardRequest},
+    rollout::{RolloutPlan, RolloutRequest},
     session::{Capability, CommandId, SessionOperation},
 };
 
-use crate::{authentication::Caller, http::may_store_keys, key_check::check_other_shards};
+use crate::{Gateway, authentication::Caller, http::may_store_keys, key_check::check_other_shards};
 
 /// How long a shard's capture waits for the control group to confirm its audit record.
 const CAPTURE_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,6 +55,8 @@ pub(crate) enum Preparation {
         name: String,
         component: ComponentId,
     },
+    /// This node answers it.
+    PreviewRollout(Box<RolloutPlan>),
 }
 
 /// Who composed a stream's requests.
@@ -103,6 +106,12 @@ pub(crate) fn admit_request(
             let message = "only a node can send this request".into();
             return Err(RequestError::PermissionDenied { message });
         }
+        RequestBody::Control(ControlRequest::Rollout(request))
+            if matches!(**request, RolloutRequest::Step { .. }) && origin == Origin::Client =>
+        {
+            let message = "only a node can send this request".into();
+            return Err(RequestError::PermissionDenied { message });
+        }
         _ if !caller.can_use_sessions() => {
             if !caller.get_principal_for(&body).is_operator {
                 let message = caller.describe_refusal(&body);
@@ -149,6 +158,11 @@ pub(crate) fn admit_request(
         && origin == Origin::Client
     {
         return Ok(Admission::Prepare(Preparation::GetGeneration(component)));
+    }
+    if let RequestBody::Control(ControlRequest::Rollout(request)) = &body
+        && let RolloutRequest::Preview { plan } = &**request
+    {
+        return Ok(Admission::Prepare(Preparation::PreviewRollout(plan.clone().into())));
     }
     // The session's shard checks its own components.
     let imported_component =
@@ -223,6 +237,7 @@ fn describe_audited_action(body: &RequestBody) -> Option<String> {
 }
 
 pub(crate) async fn prepare_request(
+    gateway: &Gateway,
     client: &Client,
     preparation: Preparation,
 ) -> vatwork_client::Result<Prepared> {
@@ -230,6 +245,10 @@ pub(crate) async fn prepare_request(
         Preparation::GetGeneration(component) => {
             let request = ShardRequest::GetGeneration(component);
             return client.send_to_host(component.shard, request).await.map(Prepared::Answer);
+        }
+        Preparation::PreviewRollout(plan) => {
+            let response = gateway.preview_rollout(client, *plan).await?;
+            return Ok(Prepared::Answer(ControlResponse::Rollout(response).into()));
         }
         Preparation::CheckKey { check, key, body } => {
             check_other_shards(client, &check, body.get_shard(), &key).await.map(|()| *body)

@@ -52,6 +52,16 @@ impl Caller {
         }
     }
 
+    /// No token's text leads to this caller.
+    pub fn for_rollout_driver() -> Self {
+        Self::new(
+            TokenId::ROLLOUT_DRIVER,
+            ClientId(TokenId::ROLLOUT_DRIVER.0),
+            Grant::Operator,
+            None,
+        )
+    }
+
     /// Whether the caller presented this node's recovery token.
     pub fn is_key_holder(&self) -> bool {
         self.principal.token == TokenId::NODE
@@ -141,13 +151,12 @@ fn is_recovery(request: &ControlRequest) -> bool {
     }
 }
 
-/// What a release token can request.
+/// What a release token can request. The control group checks the scope of each rollout.
 fn is_release(body: &RequestBody) -> bool {
-    match body {
-        RequestBody::Control(ControlRequest::PutModule { .. }) => true,
-        RequestBody::Control(ControlRequest::Rollout(_)) => is_inspection(body),
-        _ => false,
-    }
+    matches!(
+        body,
+        RequestBody::Control(ControlRequest::PutModule { .. } | ControlRequest::Rollout(_))
+    )
 }
 
 fn reads_state(body: &RequestBody) -> bool {

@@ -166,7 +166,7 @@ impl FrameReader {
     ) {
         let prepare = async {
             let local_client = self.gateway.get_local_client(&self.caller).await?;
-            prepare_request(&local_client.client, preparation).await
+            prepare_request(&self.gateway, &local_client.client, preparation).await
         };
         match prepare.await {
             Ok(Prepared::Answer(response)) => self.answer_request(request_id, response),

@@ -38,6 +38,8 @@ pub(crate) struct GatewayState {
     pub isolation: watch::Sender<Isolation>,
     /// Brings the next check of `isolation` forward.
     pub token_refusals: Notify,
+    /// The cluster map or the control group's leader has changed.
+    pub rollout_changes: Notify,
     pub stalls: StallDetector,
     pub shutdown: Shutdown,
 }
@@ -67,6 +69,7 @@ impl Gateway {
             tables,
             isolation,
             token_refusals,
+            rollout_changes: Notify::new(),
             stalls,
             shutdown,
         }))
@@ -96,6 +99,9 @@ impl Gateway {
             Some(leader) => tables.leaders.insert(shard, leader),
             None => tables.leaders.remove(&shard),
         };
+        if shard == ShardId::CONTROL {
+            self.0.rollout_changes.notify_one();
+        }
         for outbox in tables.outboxes.values_mut() {
             outbox.reset_route(shard, leader);
             // The previous leader tells its clients too, but it may be starved.
@@ -122,6 +128,7 @@ impl Gateway {
             }
         }
         tables.map = Some(map);
+        self.0.rollout_changes.notify_one();
     }
 
     /// A stream that sends a frame is checked then. This ends those that only wait.
@@ -196,5 +203,5 @@ impl Gateway {
 }
 
 fn is_valid_token(map: &ClusterMap, token: TokenId) -> bool {
-    token == TokenId::NODE || map.tokens.contains_key(&token)
+    [TokenId::NODE, TokenId::ROLLOUT_DRIVER].contains(&token) || map.tokens.contains_key(&token)
 }

@@ -22,6 +22,7 @@ mod limits;
 mod listener;
 mod local_client;
 mod outbox;
+mod rollout_drivers;
 mod server;
 mod shutdown;
 mod stalls;

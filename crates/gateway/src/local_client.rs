@@ -31,6 +31,13 @@ pub(crate) struct LocalClient {
 }
 
 impl Gateway {
+    /// The client works for as long as `caller` exists.
+    pub(crate) async fn connect_local_client(&self, caller: &Arc<Caller>) -> Result<Client> {
+        let transport =
+            LocalTransport { gateway: Arc::downgrade(&self.0), caller: Arc::downgrade(caller) };
+        Client::from_transport(transport, vec![String::new()]).await
+    }
+
     /// Fails with `Overloaded` while the client is at its limit.
     pub(crate) async fn get_local_client<'a>(
         &self,
@@ -38,11 +45,7 @@ impl Gateway {
     ) -> Result<&'a LocalClient> {
         let create_client = || {
             Box::pin(async {
-                let transport = LocalTransport {
-                    gateway: Arc::downgrade(&self.0),
-                    caller: Arc::downgrade(caller),
-                };
-                let client = Client::from_transport(transport, vec![String::new()]).await?;
+                let client = self.connect_local_client(caller).await?;
                 let (targets, key_deadlines) = Default::default();
                 Result::Ok(LocalClient { client, targets, key_deadlines })
             })

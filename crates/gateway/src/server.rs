@@ -97,7 +97,15 @@ impl Gateway {
             }
         };
         let (isolation_task, tick_task) = (self.watch_isolation(), self.0.stalls.run_ticks());
-        match futures::future::join4(accept_task, expiry_task, isolation_task, tick_task).await {}
+        let rollout_task = self.supervise_rollouts();
+        match futures::future::join5(
+            accept_task,
+            expiry_task,
+            isolation_task,
+            tick_task,
+            rollout_task,
+        )
+        .await {}
     }
 }
 
@@ -286,10 +294,11 @@ impl Server {
             http::discard_body(body).await;
             return error.into_response();
         }
-        let (body, _lease) = match http::read_body(body, &budgets.bodies, holder).await {
-            Ok(result) => result,
-            Err(error) => return error.into_response(),
-        };
+        let (body, _lease) =
+            match http::read_body(body, head.uri.path(), &budgets.bodies, holder).await {
+                Ok(result) => result,
+                Err(error) => return error.into_response(),
+            };
         if head.uri.path() == "/healthz"
             && let Some(message) = self.gateway.describe_isolation()
         {

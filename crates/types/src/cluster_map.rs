@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use vatwork_abi::ModuleHash;
 
 use crate::{
-    ClientId, NodeId, ShardId, TokenId, format::ClusterFormat, recovery::PendingRecovery,
-    request::RequestError,
+    ClientId, NodeId, RolloutId, ShardId, TokenId, format::ClusterFormat,
+    recovery::PendingRecovery, request::RequestError,
 };
 
 /// Added to the map's version by a forced recovery of the control group. It exceeds all other steps
@@ -55,6 +56,12 @@ pub struct ClusterMap {
     /// The Unix time in microseconds from which each node refuses a token, if it expires.
     #[serde(default)]
     pub token_expiry_times: BTreeMap<TokenId, u64>,
+    /// The rollouts that need a driver.
+    #[serde(default)]
+    pub active_rollouts: BTreeSet<RolloutId>,
+    /// The module that a spawn with each tag gets.
+    #[serde(default)]
+    pub module_tags: BTreeMap<String, ModuleHash>,
     #[serde(default)]
     pub placement: PlacementSettings,
 }
@@ -210,6 +217,8 @@ impl ShardPlacement {
 impl TokenId {
     /// Stands for a node, or for the holder of its private key. No token has this ID.
     pub const NODE: Self = Self(0);
+    /// Stands for the cluster's driver of rollouts. No token has this ID.
+    pub const ROLLOUT_DRIVER: Self = Self((1 << 53) - 1);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -189,6 +189,11 @@ pub enum ControlRequest {
         shard: ShardId,
         is_draining: bool,
     },
+    /// Makes later spawns with `tag` get `module`, which must be in the registry. `None` deletes the tag.
+    SetModuleTag {
+        tag: String,
+        module: Option<ModuleHash>,
+    },
 }
 
 /// A part of the cluster map that a later request can change back, or whose change can be refused
@@ -201,6 +206,8 @@ pub enum Setting {
     Token(TokenId),
     AutomaticPlacement,
     ShardState(ShardId),
+    /// By [`ModuleHash::from_tag`].
+    ModuleTag(ModuleHash),
 }
 
 impl ControlRequest {
@@ -215,6 +222,9 @@ impl ControlRequest {
             | Self::RemoveUnjoinedNode { node } => Some(Setting::NodeState(node)),
             Self::PutToken { token, .. } | Self::RevokeToken { token } => {
                 Some(Setting::Token(token))
+            }
+            Self::SetModuleTag { ref tag, .. } => {
+                ModuleHash::from_tag(tag).ok().map(Setting::ModuleTag)
             }
             _ => None,
         }

@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, LogLevel, Manifest, ModuleHash, Value};
 
-use crate::{ComponentId, SessionId, ShardId, TokenId, TraceId, overload::Cause};
+use crate::{
+    ComponentId, SessionId, ShardId, TokenId, TraceId, method_counts::ComponentMethods,
+    overload::Cause,
+};
 
 /// Each variant is answered by the [`Report`] variant of the same name. Lists are paged: pass the
 /// last element's identifier as `after`, until a page is empty.
@@ -91,6 +94,12 @@ pub enum Query {
     /// One incarnation of each component, for at most [`MAX_TARGET_QUERY_LENGTH`] of them.
     TargetStates {
         targets: Vec<(ComponentId, Incarnation)>,
+        #[serde(default)]
+        includes_methods: bool,
+    },
+    /// The module that this shard's spawns get for `tag`.
+    ModuleTag {
+        tag: String,
     },
     /// Like `ComponentSearch`, for the components that were spawned in the shard. Moves hide none of them.
     HomeSearch {
@@ -146,6 +155,7 @@ impl Query {
             | Self::IsAllocated { .. }
             | Self::ComponentSearch { .. }
             | Self::TargetStates { .. }
+            | Self::ModuleTag { .. }
             | Self::HomeSearch { .. }
             | Self::Summaries { .. } => None,
         }
@@ -194,6 +204,7 @@ pub enum Report {
     Summaries(Vec<Lookup<ComponentSummary>>),
     KeyShard(Option<ShardId>),
     HasUnclaimedKeys(bool),
+    ModuleTag(Option<ModuleHash>),
 }
 
 pub const MAX_TARGET_QUERY_LENGTH: usize = 128;
@@ -245,6 +256,8 @@ pub struct TargetState {
     pub start: Option<UpgradeRecord>,
     /// The traps of the queried incarnation, even if it has ended.
     pub trap_count: u64,
+    /// Empty unless the query `includes_methods`.
+    pub methods: ComponentMethods,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

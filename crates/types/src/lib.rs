@@ -13,6 +13,7 @@ pub mod inspect;
 pub mod keys;
 pub mod latency;
 pub mod manifest;
+pub mod method_counts;
 pub mod module_chunks;
 pub mod overload;
 pub mod progress;

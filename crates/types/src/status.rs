@@ -176,6 +176,9 @@ pub struct ReplicaSummary {
     pub stalls: Vec<Stall>,
     /// Present where a kernel runs.
     pub statistics: Option<ShardStatistics>,
+    /// The deliveries of its kernel.
+    #[serde(default)]
+    pub methods: Vec<crate::method_counts::MethodSeries>,
 }
 
 impl ReplicaSummary {

@@ -144,7 +144,7 @@ impl Arguments {
         let call = async |operator: &Operator| {
             let target = self.import_target(operator).await?;
             let session = target.get_session();
-            let value = input::resolve_references(operator, session, value).await?;
+            let value = operator.resolve_references(session, value).await?;
             let command = self.build_command(&target, session.extract_names(&value)?);
             // Processes that share a session cannot share its sequence numbers.
             let key = self.idempotency_key.clone();
@@ -197,7 +197,7 @@ impl Arguments {
         };
         match self.target.parse() {
             Ok(local_name) => Ok(session.restore_reference(local_name)),
-            Err(_) => input::import_root(&session, &self.target).await,
+            Err(_) => Ok(session.import_root(&self.target).await?),
         }
     }
 

@@ -1,7 +1,5 @@
 //! `vatwork deploy` and `vatwork upload`
 
-use std::{collections::BTreeMap, path::PathBuf};
-
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
@@ -10,7 +8,7 @@ use vatwork_client::{
     Deployment, DeploymentIdentity, DeploymentOutcome, EncodedArguments, Operator, Placement,
     SpawnOptions,
 };
-use vatwork_types::{ComponentId, ShardId, hash_module};
+use vatwork_types::{ComponentId, ShardId};
 
 use crate::{
     connection::{ConnectionOptions, resolve_component},
@@ -65,8 +63,8 @@ impl<'a> Report<'a> {
 
 #[derive(clap::Args)]
 pub struct UploadArguments {
-    /// A .wasm file
-    module: PathBuf,
+    /// A .wasm file, an uploaded module's hash, or tag:NAME
+    module: String,
     #[command(flatten)]
     output: OutputOptions,
     #[command(flatten)]
@@ -84,20 +82,12 @@ fn parse_name(name: &str) -> Result<String> {
     Ok(name.to_owned())
 }
 
-fn collect_labels(pairs: &[(String, String)]) -> Result<BTreeMap<String, String>> {
-    let mut labels = BTreeMap::new();
-    for (key, value) in pairs {
-        ensure!(labels.insert(key.clone(), value.clone()).is_none(), "--label repeats key={key:?}");
-    }
-    Ok(labels)
-}
-
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { name, upload, labels, .. } = &arguments;
-    let labels = collect_labels(labels)?;
-    let (wasm, manifest) = input::read_module(&upload.module)?;
+    let labels = input::collect_labels(labels)?;
+    let source = input::ModuleSource::read(&upload.module)?;
     let start_arguments = input::read_arguments(&arguments.arguments)?;
-    let (module, placement) = (hash_module(&wasm), (arguments.shard, arguments.dedicated));
+    let (module, placement) = (source.get_hash(), (arguments.shard, arguments.dedicated));
     let replaces = arguments.replaces;
     let request = (module, &start_arguments, &labels, placement, replaces);
     // Without --near, the fingerprint is the one that earlier releases have stored.
@@ -111,11 +101,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         if let Some(component) = operator.find_deployment(identity).await? {
             return arguments.report_repetition(operator, component, module).await;
         }
-        operator.upload_module(wasm).await?;
+        let module = source.store_module(operator).await?;
         let shard = arguments.select_shard(operator).await?;
         let session = operator.get_pool().get_session(shard).await?;
         let start_arguments =
-            EncodedArguments(input::resolve_references(operator, &session, start_arguments).await?);
+            EncodedArguments(operator.resolve_references(&session, start_arguments).await?);
         let placement = arguments.shard.map_or(Placement::InitialShard(shard.0), Placement::Shard);
         let options = SpawnOptions { labels, placement, session: Some(session) };
         match operator.deploy_once(identity, module, &start_arguments, options).await? {
@@ -123,8 +113,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 upload.output.print_summary(
                     &Report::new(name, component, module),
                     format_args!(
-                        "Deployed {name} as {component}: {} {}, module {module:.12}",
-                        manifest.name, manifest.version
+                        "Deployed {name} as {component}: {}module {module:.12}",
+                        source.describe_version()
                     ),
                 )
             }
@@ -173,9 +163,9 @@ impl Arguments {
 }
 
 pub fn run_upload(arguments: UploadArguments) -> Result<()> {
-    let (wasm, _) = input::read_module(&arguments.module)?;
+    let source = input::ModuleSource::read(&arguments.module)?;
     arguments.connection.run_command(async |operator| {
-        let module = operator.upload_module(wasm).await?;
+        let module = source.store_module(operator).await?;
         arguments.output.print_summary(&json!({"module": module}), module)
     })
 }

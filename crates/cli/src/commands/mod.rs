@@ -20,6 +20,7 @@ mod node;
 mod project;
 mod rollout;
 mod session;
+mod tag;
 mod token;
 mod trace;
 mod upgrade;
@@ -56,6 +57,9 @@ pub enum Command {
     Terminate(lifecycle::TerminateArguments),
     /// Store a module for components to spawn, and print its hash
     Upload(deploy::UploadArguments),
+    /// Set, list and delete the module tags through which new components get the released version
+    #[command(subcommand)]
+    Tag(tag::Command),
     /// List components
     List(list::Arguments),
     /// Show a component's version, tables, interface and history
@@ -114,6 +118,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Resume(arguments) => lifecycle::run_resume(arguments),
         Command::Terminate(arguments) => lifecycle::run_terminate(arguments),
         Command::Upload(arguments) => deploy::run_upload(arguments),
+        Command::Tag(command) => tag::run(command),
         Command::List(arguments) => list::run(arguments),
         Command::Inspect(arguments) => inspect::run(arguments),
         Command::Generation(options) => generation::run(options),

@@ -174,8 +174,7 @@ async fn perform_switch(
         _ => stored_key.ends_with(&fingerprint) && !is_restart,
     };
     let session = operator.get_pool().get_session(component.shard).await?;
-    let arguments =
-        EncodedArguments(input::resolve_references(operator, &session, arguments).await?);
+    let arguments = EncodedArguments(operator.resolve_references(&session, arguments).await?);
     let mut pinned_incarnation = expected_incarnation;
     loop {
         let details = operator.get_component(component).await?;

@@ -21,6 +21,7 @@ mod projects;
 mod recovery;
 #[cfg(target_os = "linux")]
 mod released_data;
+mod releases;
 mod resource_bounds;
 mod rollouts;
 mod sessions;

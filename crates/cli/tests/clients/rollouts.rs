@@ -9,13 +9,14 @@ use futures::future::try_join_all;
 use serde_json::{Value, json};
 use vatwork_abi::services::UpgradeOptions;
 use vatwork_client::{
-    Error, NoArguments, Operator, ServiceError, SpawnOptions, types::rollout::Rollout,
+    Error, NoArguments, Operator, ServiceError, SpawnOptions,
+    types::{NodeId, rollout::Rollout},
 };
 
 use crate::support::{TestCluster, assert_contains, wait_until};
 
 /// Starts a cluster with `component_count` components that have the label `tier=a`.
-fn start_cluster(node_count: u32, module: &str, component_count: usize) -> TestCluster {
+pub fn start_cluster(node_count: u32, module: &str, component_count: usize) -> TestCluster {
     let cluster = TestCluster::start(node_count);
     let module = cluster.run(&format!("upload {module}.wasm")).parse().unwrap();
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
@@ -49,7 +50,7 @@ impl Drop for BackgroundCommand {
 }
 
 /// Returns each incarnation with the number of live components that have it.
-fn count_incarnations(cluster: &TestCluster) -> Vec<(u64, usize)> {
+pub fn count_incarnations(cluster: &TestCluster) -> Vec<(u64, usize)> {
     let mut counts = BTreeMap::new();
     for summary in cluster.run_json("list").as_array().unwrap() {
         *counts.entry(summary["incarnation"].as_u64().unwrap()).or_default() += 1;
@@ -74,22 +75,21 @@ fn wait_for_upgrades(cluster: &TestCluster, count: u64) {
 #[test]
 fn rollout_upgrades_300_components_once_despite_killed_commands_and_nodes() {
     let cluster = start_cluster(3, "counter_v1", 300);
-    let mut command = BackgroundCommand::start(
+    let command = BackgroundCommand::start(
         &cluster,
         "rollout start counter_v2.wasm --from counter_v1.wasm --soak 0s --concurrency 2",
     );
-    // Every node is killed in turn, which covers the leader of each group.
+    wait_for_upgrades(&cluster, 1);
+    drop(command);
+    // Every node is killed in turn, which covers the leader of each group, and so the driver.
     for (node, upgraded_count) in cluster.nodes.get_node_ids().into_iter().zip([10, 80, 150]) {
         wait_for_upgrades(&cluster, upgraded_count);
         cluster.nodes.kill_node(node).unwrap();
         wait_for_upgrades(&cluster, upgraded_count + 40);
-        drop(command);
         cluster.nodes.start_node(node).unwrap();
         cluster.nodes.wait_until_ready().unwrap();
-        command = BackgroundCommand::start(&cluster, "rollout resume 1");
     }
-    assert_contains(&cluster.run("rollout resume 1"), "300 of 300");
-    assert_eq!(command.wait_for_exit_code(), Some(0));
+    assert_contains(&cluster.run("rollout watch 1"), "300 of 300");
     assert_eq!(count_incarnations(&cluster), [(2, 300)]);
 
     let report = cluster.run("rollout rollback 1 --allow-removed-methods");
@@ -185,44 +185,37 @@ fn soak_without_a_delivery_halts_the_rollout_until_it_is_forced() {
 #[test]
 fn traps_count_after_their_canaries_are_rolled_back_or_terminated() {
     let cluster = start_cluster(1, "test_worker_v2", 4);
-    let start = "rollout start test_worker_v1.wasm --label tier=a --canary 2 --soak 1h";
+    let start =
+        "rollout start test_worker_v1.wasm --label tier=a --canary 3 --soak 1h --max-traps 2";
     let command = BackgroundCommand::start(&cluster, start);
-    wait_for_upgrades(&cluster, 2);
+    wait_for_upgrades(&cluster, 3);
     drop(command);
-    for (index, action) in ["rollback", "terminate"].into_iter().enumerate() {
+    for (index, action) in ["rollback", "terminate", "inspect"].into_iter().enumerate() {
         let canary = get_target(&cluster, index);
         cluster.run(&format!(r#"call {canary} process_job {{"job":13}} --one-way"#));
         wait_until(|| cluster.run_json(&format!("inspect {canary}"))["summary"]["trap_count"] == 1);
         cluster.run(&format!("{action} {canary}"));
     }
-    cluster.assert_failure("rollout resume 1", "trap_count=2");
+    cluster.assert_failure("rollout resume 1", "trap_count=3");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rollback_refuses_a_batch_that_is_still_in_flight() {
+async fn rollback_refuses_an_upgrade_that_another_driver_still_has_in_flight() {
     let cluster = TestCluster::start(1);
-    for name in ["first", "second"] {
-        cluster.run(&format!("deploy {name} counter_v1.wasm --label tier=a"));
-    }
-    cluster.assert_failure("rollout start counter_v2.wasm --label tier=a --soak 1s", "halted");
-    assert_contains(&cluster.run("rollout rollback 1 --allow-removed-methods"), "1 of 1");
+    cluster.run("deploy counter counter_v2.wasm --label tier=a");
+    cluster.assert_failure("rollout start counter_v1.wasm --label tier=a", "halted");
+    cluster.run("rollout rollback 1");
 
     let rollout: Rollout = serde_json::from_value(get_first_rollout(&cluster)).unwrap();
-    let component = get_target(&cluster, 1).parse().unwrap();
-    let module = cluster.run("upload counter_v2.wasm").parse().ok();
+    let (component, module) = (get_target(&cluster, 0).parse().unwrap(), rollout.plan.module);
     let (operator, key) = (Operator::new(&cluster.connect().await), rollout.get_upgrade_key());
-    let upgrade = operator.upgrade_with_key(
-        component,
-        module,
-        &NoArguments {},
-        Default::default(),
-        Some(key),
-    );
+    let options = UpgradeOptions { allow_removed_methods: true, ..Default::default() };
+    let upgrade = operator.upgrade_with_key(component, module, &NoArguments {}, options, Some(key));
     assert!(matches!(upgrade.await, Err(Error::Service(ServiceError::Cancelled))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rollback_includes_own_upgrades_beyond_the_progress_and_names_others_in_the_batch() {
+async fn rollback_includes_own_upgrades_beyond_the_progress_and_no_others() {
     let cluster = TestCluster::start(1);
     for index in 0..4 {
         cluster.run(&format!("deploy counter{index} counter_v1.wasm --label tier=a"));
@@ -232,17 +225,12 @@ async fn rollback_includes_own_upgrades_beyond_the_progress_and_names_others_in_
     let rollout: Rollout = serde_json::from_value(get_first_rollout(&cluster)).unwrap();
     let module = cluster.run("upload counter_v2.wasm").parse().ok();
     let operator = Operator::new(&cluster.connect().await);
-    // Only target 1 is in the next batch.
     for (index, key) in [(1, None), (2, None), (3, Some(rollout.get_upgrade_key()))] {
         let component = get_target(&cluster, index).parse().unwrap();
         let options = UpgradeOptions { expected_incarnation: Some(1), ..Default::default() };
         operator.upgrade_with_key(component, module, &NoArguments {}, options, key).await.unwrap();
     }
-    let output = cluster.execute("rollout rollback 1 --allow-removed-methods");
-    assert_contains(&String::from_utf8_lossy(&output.stdout), "2 of 2");
-    let notices = String::from_utf8_lossy(&output.stderr);
-    assert_contains(&notices, &format!("`vatwork rollback {}`", get_target(&cluster, 1)));
-    assert_eq!(notices.matches("Skipped component").count(), 1, "{notices}");
+    assert_contains(&cluster.run("rollout rollback 1 --allow-removed-methods"), "2 of 2");
     assert_eq!(count_incarnations(&cluster), [(2, 2), (3, 2)]);
 }
 
@@ -280,8 +268,8 @@ async fn unrecorded_upgrade_of_a_terminated_target_is_not_skipped() {
     assert_eq!(get_first_rollout(&cluster)["progress"]["upgraded_count"], 2);
 }
 
-#[test]
-fn unavailable_shard_gets_no_deployment_and_delays_only_its_own_targets_and_the_completion() {
+/// Returns two shards, and the only node of the second, which holds neither the first nor the control group.
+fn start_cluster_with_separate_shards() -> (TestCluster, usize, usize, NodeId) {
     let cluster = TestCluster::start_with(3, |options| {
         (options.shard_count, options.replica_count) = (Some(3), Some(1))
     });
@@ -290,6 +278,13 @@ fn unavailable_shard_gets_no_deployment_and_delays_only_its_own_targets_and_the_
     let lost_shard = (1..=3).find(|shard| get_leader(*shard) != get_leader(0)).unwrap();
     let available_shard =
         (1..=3).find(|shard| get_leader(*shard) != get_leader(lost_shard)).unwrap();
+    let node = NodeId(get_leader(lost_shard).try_into().unwrap());
+    (cluster, available_shard, lost_shard, node)
+}
+
+#[test]
+fn unavailable_shard_gets_no_deployment_and_delays_only_its_own_targets_and_the_completion() {
+    let (cluster, available_shard, lost_shard, node) = start_cluster_with_separate_shards();
     for (name, shard) in [("first", available_shard), ("second", lost_shard), ("newer", lost_shard)]
     {
         cluster.run(&format!(
@@ -297,7 +292,6 @@ fn unavailable_shard_gets_no_deployment_and_delays_only_its_own_targets_and_the_
         ));
     }
     cluster.run("upload counter_v2.wasm");
-    let node = vatwork_client::types::NodeId(get_leader(lost_shard).try_into().unwrap());
     cluster.nodes.kill_node(node).unwrap();
     let command = BackgroundCommand::start(
         &cluster,
@@ -330,4 +324,28 @@ fn unavailable_shard_gets_no_deployment_and_delays_only_its_own_targets_and_the_
     let progress = &cluster.run_json("rollout resume 1")["rollout"]["progress"];
     assert_eq!([&progress["upgraded_count"], &progress["skipped_count"]], [2, 1]);
     assert_eq!(count_incarnations(&cluster), [(1, 12), (2, 3)]);
+}
+
+#[test]
+fn shard_that_fails_after_planning_blocks_only_its_own_targets_in_a_release_and_its_rollback() {
+    let (cluster, available_shard, lost_shard, node) = start_cluster_with_separate_shards();
+    for (index, shard) in
+        [available_shard, lost_shard, available_shard, available_shard].into_iter().enumerate()
+    {
+        cluster
+            .run(&format!("deploy counter{index} counter_v1.wasm --label tier=a --shard {shard}"));
+    }
+    let get_incarnation = |index: usize| {
+        cluster.run_json(&format!("inspect counter{index}"))["summary"]["incarnation"].clone()
+    };
+    cluster.run("rollout start counter_v2.wasm --label tier=a --soak 0s --canary 2 --manual-promotion --concurrency 1");
+    cluster.nodes.kill_node(node).unwrap();
+    let silence = format!("shards=[{lost_shard}] did not answer");
+    cluster.assert_failure("rollout promote 1 --timeout 5", &silence);
+    wait_for_upgrades(&cluster, 4);
+
+    cluster.assert_failure("rollout rollback 1 --allow-removed-methods --timeout 5", &silence);
+    wait_until(|| [0, 2, 3].map(get_incarnation) == [3, 3, 3]);
+    cluster.nodes.start_node(node).unwrap();
+    assert_contains(&cluster.run("rollout watch 2"), "4 of 4");
 }

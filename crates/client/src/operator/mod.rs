@@ -6,6 +6,8 @@ mod deployment;
 mod inspection;
 mod key_inheritance;
 mod lifecycle;
+mod references;
+mod rollouts;
 mod search;
 mod sessions;
 mod shards;
@@ -17,6 +19,7 @@ pub use cluster_map::ClusterSurvey;
 pub use deployment::{DeploymentIdentity, DeploymentOutcome};
 pub use inspection::collect_pages;
 pub use lifecycle::{Deployment, EncodedArguments, Placement, SpawnOptions, StartArguments};
+pub use rollouts::ROLLOUT_POLL_INTERVAL;
 pub use shards::SHARD_PROPAGATION_TIMEOUT;
 use vatwork_types::SessionId;
 

@@ -103,7 +103,10 @@ impl Operator {
     ) -> Result<HashMap<ComponentId, TargetState>> {
         let targets = targets.iter().map(|target| (*target, target.0.shard)).collect();
         let pages = self.look_up_components(targets, move |shard, targets| async move {
-            match self.inspect(shard, Query::TargetStates { targets }).await? {
+            match self
+                .inspect(shard, Query::TargetStates { targets, includes_methods: false })
+                .await?
+            {
                 Report::TargetStates(lookups) => Ok(lookups),
                 report => Err(Error::from_unexpected_response(report)),
             }
@@ -113,7 +116,7 @@ impl Operator {
     }
 
     /// Runs `query` for each element in its shard, and again wherever it has moved. Yields the answers as they arrive.
-    fn look_up_components<
+    pub fn look_up_components<
         E: Clone + Send,
         T: Send,
         F: Future<Output = Result<Vec<Lookup<T>>>> + Send,

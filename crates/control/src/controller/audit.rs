@@ -38,6 +38,7 @@ impl Controller {
             Some(record) => record.label.clone(),
             // A shard reports this ID for a message without a token, such as one of format version 2.
             None if token == TokenId::NODE => "unknown".to_owned(),
+            None if token == TokenId::ROLLOUT_DRIVER => "rollout driver".to_owned(),
             // A shard or node can report an action after a revocation or a restore.
             None => TokenHistory::load_row(&self.state, token)
                 .and_then(|history| history.parse_label())

@@ -5,6 +5,7 @@ mod audit;
 mod cluster_version;
 mod component_placement;
 mod growth;
+mod module_tags;
 mod names;
 mod recovery;
 mod registry;
@@ -301,6 +302,9 @@ impl Controller {
                 return self.execute_request(context, *request);
             }
             ControlRequest::RemoveLostNodes(removal) => self.begin_recovery(context, removal)?,
+            ControlRequest::SetModuleTag { tag, module } => {
+                self.set_module_tag(context, &tag, module)?
+            }
             ControlRequest::AdmitSecondNode => self.admit_second_node(context)?,
             ControlRequest::GetClusterMap
             | ControlRequest::VouchForDisk { .. }

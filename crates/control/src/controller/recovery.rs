@@ -37,6 +37,7 @@ impl Controller {
             self.map = cached_map.clone();
             token_history::store_valid_tokens(&mut self.state, &self.map);
         }
+        self.interrupt_rollouts();
         let last_shard = self.map.shards.keys().copied().fold(self.get_last_shard(), ShardId::max);
         self.reserve_shard_ids(ShardId(last_shard.0.saturating_add(RECOVERY_SHARD_ID_STEP)));
         self.map.version += RECOVERY_VERSION_STEP;

@@ -93,6 +93,14 @@ impl Controller {
         Table::ModuleSizes.get_row::<u64>(&self.state, &module.0).is_some()
     }
 
+    pub(super) fn check_module_exists(&self, module: ModuleHash) -> Result<(), RequestError> {
+        if self.has_module(module) {
+            return Ok(());
+        }
+        let message = format!("module={module} is not in the module registry");
+        Err(RequestError::NotFound { message })
+    }
+
     /// The last chunk makes the module visible.
     pub(super) fn store_chunk(&mut self, module: ModuleHash, chunk_index: u64, chunk: &[u8]) {
         self.state.put(&encode_chunk_key(module, chunk_index), chunk);
@@ -112,10 +120,7 @@ impl Controller {
         if self.module_transfer_end.duration_since(now) > MAX_MODULE_TRANSFER_BACKLOG {
             return Err(OVERLOADED);
         }
-        if !self.has_module(module) {
-            let message = format!("module={module} is not in the module registry");
-            return Err(RequestError::NotFound { message });
-        }
+        self.check_module_exists(module)?;
         let Some(chunk) = self.state.get(&encode_chunk_key(module, chunk_index)) else {
             let message = format!("module={module} has no chunk_index={chunk_index}");
             return Err(RequestError::NotFound { message });

@@ -11,6 +11,7 @@ use vatwork_types::{
     },
     module_chunks::CHUNK_BYTES,
     request::{Principal, ReplyAddress, RequestError, Response},
+    rollout::Rollout,
 };
 
 use super::{Controller, RequestContext, registry::parse_chunk_key};
@@ -123,11 +124,17 @@ impl Controller {
             let (module, chunk_index) = parts.ok_or_else(|| describe_malformed_row(key))?;
             self.store_chunk(module, chunk_index, value);
         } else if Table::MapElements.contains_key(key) {
-            if let MapChange::Shard(shard, Some(placement)) = parse_value(row)?
-                && placement.is_dedicated
-            {
-                Table::DedicatedShards.put_row(&mut self.state, &shard.0.to_be_bytes(), &shard);
+            match parse_value(row)? {
+                MapChange::Shard(shard, Some(placement)) if placement.is_dedicated => {
+                    Table::DedicatedShards.put_row(&mut self.state, &shard.0.to_be_bytes(), &shard)
+                }
+                change @ MapChange::ModuleTag(..) => change.apply_to(&mut self.map),
+                _ => {}
             }
+        } else if Table::Rollouts.contains_key(key) {
+            let mut rollout = parse_value::<Rollout>(row)?;
+            rollout.interrupt();
+            self.put_rollout(&rollout);
         } else if is_copied_row(row) {
             self.state.put(key, value);
         } else {

@@ -32,6 +32,7 @@ impl Controller {
             Some(Setting::Token(token)) => [&[3][..], &token.0.to_be_bytes()].concat(),
             Some(Setting::AutomaticPlacement) => vec![111],
             Some(Setting::ShardState(shard)) => [&[112][..], &shard.0.to_be_bytes()].concat(),
+            Some(Setting::ModuleTag(tag)) => [&[121][..], &tag.0].concat(),
             None => {
                 let message = "a sequenced request must change a setting".to_owned();
                 return Err(RequestError::Invalid { message });
@@ -75,6 +76,9 @@ impl Controller {
                 self.map.tokens.get(&token) == Some(record)
             }
             ControlRequest::RevokeToken { token } => self.map.revoked_tokens.contains(&token),
+            ControlRequest::SetModuleTag { ref tag, module } => {
+                self.map.module_tags.get(tag) == module.as_ref()
+            }
             _ => false,
         }
     }

@@ -34,7 +34,9 @@ impl Controller {
         }
         let message = if self.map.revoked_tokens.contains(&token) {
             format!("token={token} has been revoked")
-        } else if token == TokenId::NODE || token.0 == ClientId::FIRST_OPERATOR.0 {
+        } else if [TokenId::NODE, TokenId::ROLLOUT_DRIVER].contains(&token)
+            || token.0 == ClientId::FIRST_OPERATOR.0
+        {
             format!("token={token} is reserved")
         } else if self.map.tokens.contains_key(&token) {
             format!("token={token} exists with another record")

@@ -2,9 +2,11 @@
 
 pub mod v1_map;
 mod v1_tokens;
+mod v3_rollouts;
 
 use vatwork_types::{
-    format::{Conversion, FormatVersion, GroupFormat},
+    format::{Conversion, FormatVersion, GroupFormat, convert_value},
+    rollout::Rollout,
     state::Overlay,
 };
 
@@ -29,13 +31,17 @@ const CONVERSIONS: &[Conversion] = &[
         name_history::convert_audit_record,
     ),
     Conversion::from_values(FormatVersion::V3, Table::Rollouts as u8, append_zero_byte),
-    Conversion::from_values(FormatVersion::V4, Table::Rollouts as u8, append_zero_byte),
+    Conversion::from_values(
+        FormatVersion::V4,
+        Table::Rollouts as u8,
+        convert_value::<v3_rollouts::Rollout, Rollout>,
+    ),
     Conversion::from_values(FormatVersion::V4, Table::MapElements as u8, raise_cluster_version),
     // The schema version has one row, so this runs once.
     Conversion::from_rows(FormatVersion::V4, Table::SchemaVersion as u8, drain_fenced_nodes),
 ];
 
-/// Adds a last field that is 0 or `None`: a rollout's `accepted_loss_count` in version 3, and its `pending_search` in 4.
+/// Adds a last field that is 0: a rollout's `accepted_loss_count`.
 fn append_zero_byte(value: &[u8]) -> Vec<u8> {
     [value, &[0]].concat()
 }

@@ -1,42 +1,48 @@
-//! The stored state of rollouts, under repeated, late and invalid requests.
+//! The stored state of rollouts and module tags, under repeated, late and invalid requests.
 
 use vatwork_types::{
     RolloutId, ShardId,
-    abi::{ModuleHash, Value},
+    abi::ModuleHash,
     control::{ControlRequest, ControlResponse},
+    hash_module,
     request::Response,
     rollout::{
-        PendingSearch, Rollout, RolloutPlan, RolloutRequest, RolloutResponse, RolloutState, Target,
+        Acceptance, DriverStep, Rollout, RolloutCommand, RolloutPlan, RolloutRequest,
+        RolloutResponse, RolloutState, Stage, Target,
         TargetOutcome::{self, Failed, Skipped, Upgraded},
-        Transition,
+        TargetStatus,
     },
 };
 
 use crate::fixture::{Fixture, create_bootstrap};
 
 const ROLLOUT: RolloutId = RolloutId(1);
+const FORCE: RolloutCommand = RolloutCommand::Resume { force: true };
 
 fn create_plan() -> RolloutPlan {
     RolloutPlan {
-        description: "test".into(),
-        target_count: 6,
-        arguments: Value::null(),
-        allow_removed_methods: false,
-        canary_count: 1,
-        soak_duration_ms: 0,
-        concurrency: 2,
-        max_failure_count: 0,
-        max_trap_count: 0,
+        module: Some(hash_module(b"new")),
+        from: hash_module(b"old").to_string(),
+        stages: vec![Stage::Count(1), Stage::ALL],
+        concurrency: Some(2),
+        ..RolloutPlan::default()
     }
 }
 
+fn create_failure() -> TargetOutcome {
+    Failed { cause: "trap".into() }
+}
+
 impl Fixture {
-    /// Sends `request` twice, with a leader change in between, as a client's resend would.
+    /// Sends `request` twice, with a leader change in between, as a client's resend would. The second one changes
+    /// nothing but the count of the driver's steps.
     fn request_rollout(&mut self, request: RolloutRequest) -> Result<Rollout, String> {
         let request = ControlRequest::Rollout(request.into());
         let response = self.execute_request(request.clone());
+        let rollouts = self.list_rollouts();
         self.replace_leader();
-        assert_eq!(self.execute_request(request), response);
+        self.execute_request(request);
+        assert_eq!(self.list_rollouts(), rollouts);
         match response {
             Response::Control(response) => match *response {
                 ControlResponse::Rollout(RolloutResponse::Rollout(rollout)) => Ok(*rollout),
@@ -46,11 +52,39 @@ impl Fixture {
         }
     }
 
-    fn add_targets(&mut self, first_index: u32, count: usize) -> Result<Rollout, String> {
+    fn list_rollouts(&mut self) -> Vec<Rollout> {
+        let request = ControlRequest::Rollout(RolloutRequest::List { after: None }.into());
+        let Response::Control(response) = self.execute_request(request) else { panic!("refused") };
+        let ControlResponse::Rollout(RolloutResponse::Rollouts(mut rollouts)) = *response else {
+            panic!("unexpected response={response:?}")
+        };
+        rollouts.iter_mut().for_each(|rollout| rollout.progress.target_revision = 0);
+        rollouts
+    }
+
+    fn get_rollout(&mut self, rollout: RolloutId) -> Rollout {
+        self.request_rollout(RolloutRequest::Get { rollout }).unwrap()
+    }
+
+    fn start_plan(&mut self, key: &str, plan: RolloutPlan) -> Result<Rollout, String> {
+        self.request_rollout(RolloutRequest::Start { key: key.into(), plan })
+    }
+
+    fn send_step(&mut self, step: DriverStep) -> Result<Rollout, String> {
+        let Rollout { id: rollout, revision, progress, .. } = self.get_rollout(ROLLOUT);
+        let target_revision = progress.target_revision;
+        self.request_rollout(RolloutRequest::Step { rollout, revision, target_revision, step })
+    }
+
+    fn add_targets(&mut self, count: usize) -> Result<Rollout, String> {
         let (component, module) = ("c1.1.1".parse().unwrap(), ModuleHash([1; 32]));
         let target = Target { component, previous_incarnation: 1, previous_module: module, module };
-        let targets = vec![target; count];
-        self.request_rollout(RolloutRequest::AddTargets { rollout: ROLLOUT, first_index, targets })
+        self.send_step(DriverStep::AddTargets(vec![TargetStatus { target, outcome: None }; count]))
+    }
+
+    fn end_search(&mut self, unsearched_shards: &[u32]) -> Rollout {
+        let unsearched_shards = unsearched_shards.iter().copied().map(ShardId).collect();
+        self.send_step(DriverStep::EndSearch { unsearched_shards }).unwrap()
     }
 
     fn record_outcomes(
@@ -58,159 +92,219 @@ impl Fixture {
         first_index: u32,
         outcomes: Vec<TargetOutcome>,
     ) -> Result<Rollout, String> {
-        let rollout = ROLLOUT;
-        self.request_rollout(RolloutRequest::RecordOutcomes { rollout, first_index, outcomes })
+        self.send_step(DriverStep::RecordOutcomes((first_index..).zip(outcomes).collect()))
     }
 
-    fn apply_transition(&mut self, revision: u64, transition: Transition) -> Rollout {
-        let request = RolloutRequest::ApplyTransition { rollout: ROLLOUT, revision, transition };
-        self.request_rollout(request).unwrap()
+    fn send_command(&mut self, revision: u64, command: RolloutCommand) -> Result<Rollout, String> {
+        self.request_rollout(RolloutRequest::Command { rollout: ROLLOUT, revision, command })
+    }
+
+    fn end_halt(&mut self, revision: u64) -> Rollout {
+        assert_eq!(self.send_command(revision, FORCE).unwrap().state, RolloutState::Resuming);
+        self.send_step(DriverStep::Accept { acceptance: Acceptance::default(), ends_soak: false })
+            .unwrap()
     }
 }
 
-fn start_rollout() -> Fixture {
+/// The registry has the modules `old` and `new`, and the tag `stable` names the former.
+fn create_fixture() -> Fixture {
     let mut fixture = Fixture::new(create_bootstrap(1..=3, 3));
+    for wasm in ["old", "new"] {
+        fixture.execute_request(ControlRequest::PutModule { wasm: wasm.into() });
+    }
     let request =
-        RolloutRequest::Create { key: "key".into(), plan: create_plan(), pending_search: None };
-    assert_eq!(fixture.request_rollout(request).unwrap().id, ROLLOUT);
-    assert_eq!(fixture.add_targets(0, 4).unwrap().state, RolloutState::Planning);
-    assert_eq!(fixture.add_targets(4, 2).unwrap().state, RolloutState::Running);
+        ControlRequest::SetModuleTag { tag: "stable".into(), module: Some(hash_module(b"old")) };
+    assert_eq!(fixture.execute_request(request), Response::Done);
+    fixture
+}
+
+/// The rollout has six targets.
+fn start_rollout(plan: RolloutPlan) -> Fixture {
+    let mut fixture = create_fixture();
+    assert_eq!(fixture.start_plan("key", plan).unwrap().id, ROLLOUT);
+    assert_eq!(fixture.add_targets(6).unwrap().state, RolloutState::Planning);
+    assert_eq!(fixture.end_search(&[]).state, RolloutState::Running);
+    assert_eq!(fixture.map.active_rollouts, [ROLLOUT].into());
     fixture
 }
 
 #[test]
 fn skipped_component_does_not_count_as_a_canary() {
-    let mut fixture = start_rollout();
+    let mut fixture = start_rollout(create_plan());
     let rollout = fixture.record_outcomes(0, vec![Skipped { cause: "terminated".into() }]).unwrap();
-    assert_eq!((rollout.get_batch_size(), rollout.state), (1, RolloutState::Running));
+    assert_eq!((rollout.get_batch_limit(), rollout.state), (1, RolloutState::Running));
     let rollout = fixture.record_outcomes(1, vec![Upgraded]).unwrap();
     assert_eq!(rollout.state, RolloutState::Soaking);
-    assert_eq!(fixture.apply_transition(rollout.revision, Transition::EndSoak).get_batch_size(), 2);
+    assert_eq!(fixture.send_step(DriverStep::EndSoak).unwrap().get_batch_limit(), 2);
+}
+
+#[test]
+fn each_stage_that_adds_components_soaks_and_awaits_its_promotion() {
+    let stages = ["1%", "10%", "50%", "100%"].map(|text| text.parse().unwrap()).into();
+    let mut fixture =
+        start_rollout(RolloutPlan { stages, manual_promotion: true, ..create_plan() });
+    let mut promotions = Vec::new();
+    for (first_index, count) in [(0, 1), (1, 2)] {
+        let soaking = fixture.record_outcomes(first_index, vec![Upgraded; count]).unwrap();
+        assert!(
+            fixture
+                .send_command(soaking.revision, RolloutCommand::Promote)
+                .unwrap_err()
+                .contains("Soaking")
+        );
+        let waiting = fixture.send_step(DriverStep::EndSoak).unwrap();
+        assert!(
+            fixture
+                .send_step(DriverStep::BeginBatch(vec![5]))
+                .unwrap_err()
+                .contains("AwaitingPromotion")
+        );
+        for &late_revision in &promotions {
+            assert_eq!(
+                fixture.send_command(late_revision, RolloutCommand::Promote).unwrap(),
+                waiting
+            );
+        }
+        promotions.push(waiting.revision);
+        fixture.send_command(waiting.revision, RolloutCommand::Promote).unwrap();
+    }
+    assert_eq!(fixture.record_outcomes(3, vec![Upgraded; 3]).unwrap().state, RolloutState::Running);
+    assert_eq!(fixture.send_step(DriverStep::Complete).unwrap().state, RolloutState::Completed);
+    assert!(fixture.map.active_rollouts.is_empty());
 }
 
 #[test]
 fn late_resume_does_not_end_a_later_halt() {
-    let mut fixture = start_rollout();
-    let (failure, resume) =
-        (Failed { cause: "trap".into() }, Transition::Resume { trap_count: 0, loss_count: 0 });
-    let revision = fixture.record_outcomes(0, vec![failure.clone()]).unwrap().revision;
-    assert_eq!(fixture.apply_transition(revision, resume.clone()).state, RolloutState::Running);
-    let halted = fixture.record_outcomes(1, vec![failure]).unwrap();
+    let mut fixture = start_rollout(create_plan());
+    let revision = fixture.record_outcomes(0, vec![create_failure()]).unwrap().revision;
+    assert_eq!(fixture.end_halt(revision).state, RolloutState::Running);
+    fixture.record_outcomes(1, vec![create_failure()]).unwrap();
+    let halted = fixture.get_rollout(ROLLOUT);
     assert!(matches!(halted.state, RolloutState::Halted { .. }));
-    assert_eq!(fixture.apply_transition(revision, resume), halted);
+    assert_eq!(fixture.send_command(revision, FORCE).unwrap(), halted);
 }
 
 #[test]
 fn success_replaces_a_recorded_failure_but_not_the_reverse() {
-    let mut fixture = start_rollout();
-    let failure = Failed { cause: "trap".into() };
-    fixture.record_outcomes(0, vec![failure.clone(), Upgraded]).unwrap();
-    let progress = fixture.record_outcomes(0, vec![Upgraded, failure]).unwrap().progress;
+    let mut fixture = start_rollout(create_plan());
+    fixture.record_outcomes(0, vec![create_failure(), Upgraded]).unwrap();
+    let progress = fixture.record_outcomes(0, vec![Upgraded, create_failure()]).unwrap().progress;
     assert_eq!((progress.upgraded_count, progress.failed_count), (2, 0));
 }
 
 #[test]
 fn failure_recorded_during_the_soak_halts_the_rollout() {
-    let mut fixture = start_rollout();
+    let mut fixture = start_rollout(create_plan());
     assert_eq!(fixture.record_outcomes(0, vec![Upgraded]).unwrap().state, RolloutState::Soaking);
-    let halted = fixture.record_outcomes(1, vec![Failed { cause: "trap".into() }]).unwrap();
+    let halted = fixture.record_outcomes(1, vec![create_failure()]).unwrap();
     assert!(matches!(halted.state, RolloutState::Halted { .. }), "{halted:?}");
-    let resumed = fixture
-        .apply_transition(halted.revision, Transition::Resume { trap_count: 0, loss_count: 0 });
-    assert_eq!(resumed.state, RolloutState::Soaking);
+    assert_eq!(fixture.end_halt(halted.revision).state, RolloutState::Soaking);
 }
 
 #[test]
 fn accepted_failure_replaced_by_a_success_does_not_raise_the_failure_limit() {
-    let mut fixture = start_rollout();
-    let failure = Failed { cause: "trap".into() };
-    let halted = fixture.record_outcomes(0, vec![failure.clone()]).unwrap();
-    fixture.apply_transition(halted.revision, Transition::Resume { trap_count: 0, loss_count: 0 });
-    let soaking = fixture.record_outcomes(0, vec![Upgraded]).unwrap();
-    fixture.apply_transition(soaking.revision, Transition::EndSoak);
-    let rollout = fixture.record_outcomes(1, vec![failure]).unwrap();
+    let mut fixture = start_rollout(create_plan());
+    let halted = fixture.record_outcomes(0, vec![create_failure()]).unwrap();
+    fixture.end_halt(halted.revision);
+    fixture.record_outcomes(0, vec![Upgraded]).unwrap();
+    fixture.send_step(DriverStep::EndSoak).unwrap();
+    let rollout = fixture.record_outcomes(1, vec![create_failure()]).unwrap();
     assert!(matches!(rollout.state, RolloutState::Halted { .. }), "{rollout:?}");
 }
 
 #[test]
-fn batch_in_flight_is_recorded_without_ending_an_abort() {
-    let mut fixture = start_rollout();
-    fixture.apply_transition(0, Transition::Abort);
+fn batch_in_flight_is_recorded_without_ending_an_abort_and_no_other_begins() {
+    let mut fixture = start_rollout(create_plan());
+    fixture.send_command(0, RolloutCommand::Abort).unwrap();
     let rollout = fixture.record_outcomes(0, vec![Upgraded]).unwrap();
     assert_eq!((rollout.progress.upgraded_count, rollout.state), (1, RolloutState::Aborted));
+    assert!(fixture.send_step(DriverStep::BeginBatch(vec![1])).unwrap_err().contains("Aborted"));
+}
+
+#[test]
+fn driver_that_has_missed_a_batch_begins_no_other() {
+    let mut fixture = start_rollout(create_plan());
+    let Rollout { id: rollout, revision, progress, .. } = fixture.get_rollout(ROLLOUT);
+    fixture.send_step(DriverStep::BeginBatch(vec![0])).unwrap();
+    let (target_revision, step) = (progress.target_revision, DriverStep::BeginBatch(vec![1]));
+    let result =
+        fixture.request_rollout(RolloutRequest::Step { rollout, revision, target_revision, step });
+    assert!(result.unwrap_err().contains("Conflict"));
 }
 
 #[test]
 fn invalid_requests_are_refused_and_change_nothing() {
-    let mut fixture = start_rollout();
-    let expected = fixture.request_rollout(RolloutRequest::Get { rollout: ROLLOUT });
-    let plan = RolloutPlan { concurrency: 0, ..create_plan() };
-    let (rollout, transition) = (ROLLOUT, Transition::Complete);
-    let early_completion = RolloutRequest::ApplyTransition { rollout, revision: 1, transition };
+    let mut fixture = start_rollout(create_plan());
+    let expected = fixture.list_rollouts();
     let long_failure = Failed { cause: "x".repeat(2000) };
+    let mut start_plan = |change: fn(&mut RolloutPlan)| {
+        let mut plan = create_plan();
+        change(&mut plan);
+        fixture.start_plan("other", plan)
+    };
     for (result, expected_cause) in [
-        (fixture.add_targets(6, 1), "batch_size=1"),
-        (fixture.record_outcomes(u32::MAX, vec![Upgraded]), "next_index=0"),
-        (fixture.record_outcomes(0, vec![Upgraded; 7]), "limit=6"),
-        (fixture.record_outcomes(0, vec![Upgraded, long_failure]), "length=2000"),
-        (fixture.request_rollout(early_completion), "state=Running"),
+        (start_plan(|plan| plan.concurrency = Some(0)), "concurrency"),
+        (start_plan(|plan| plan.stages = vec![Stage::Percent(10)]), "end with 100%"),
+        (start_plan(|plan| plan.stages.insert(0, Stage::Count(2))), "must rise"),
+        (start_plan(|plan| plan.from.clear()), "needs from, labels or tag"),
+        (start_plan(|plan| plan.module = Some(ModuleHash([7; 32]))), "not in the module registry"),
+        (start_plan(|plan| plan.tag = Some("typo".into())), "does not exist"),
+        (start_plan(|plan| plan.soak_duration_ms = 1), "rollout=1 is active"),
         (
-            fixture.request_rollout(RolloutRequest::Create {
-                key: "k".into(),
-                plan,
-                pending_search: None,
-            }),
-            "concurrency",
+            fixture.start_plan("key", RolloutPlan { max_slowdown: 9, ..create_plan() }),
+            "another plan",
         ),
+        (fixture.add_targets(257), "batch_size=257"),
+        (fixture.send_step(DriverStep::BeginBatch(vec![0, 1])), "limit=1"),
+        (fixture.record_outcomes(0, vec![Upgraded; 7]), "target_count=6"),
+        (fixture.record_outcomes(0, vec![Upgraded, long_failure]), "length=2000"),
+        (fixture.send_step(DriverStep::Complete), "state=Running"),
     ] {
         assert!(result.as_ref().is_err_and(|error| error.contains(expected_cause)), "{result:?}");
     }
-    assert_eq!(fixture.request_rollout(RolloutRequest::Get { rollout: ROLLOUT }), expected);
+    assert_eq!(fixture.start_plan("repetition", create_plan()).unwrap().id, ROLLOUT);
+    assert_eq!(fixture.list_rollouts(), expected);
 }
 
 #[test]
 fn rollout_completes_only_after_each_silent_shard_is_searched_and_its_targets_are_processed() {
-    let mut fixture = Fixture::new(create_bootstrap(1..=3, 3));
-    let (plan, module) =
-        (RolloutPlan { target_count: 1, canary_count: 0, ..create_plan() }, ModuleHash([1; 32]));
-    let search =
-        PendingSearch { shards: [2, 3].map(ShardId).into(), filter: Default::default(), module };
-    fixture
-        .request_rollout(RolloutRequest::Create {
-            key: "key".into(),
-            plan,
-            pending_search: Some(search.into()),
-        })
-        .unwrap();
-    fixture.add_targets(0, 1).unwrap();
-    let mut rollout = fixture.record_outcomes(0, vec![Upgraded]).unwrap();
-    let target = Target {
-        component: "c2.1.1".parse().unwrap(),
-        previous_incarnation: 1,
-        previous_module: module,
-        module,
-    };
-    // The second request is from a driver that has missed the first.
-    for (shard, first_index, count, is_last, expected_count) in
-        [(2, 1, 2, false, 3), (3, 1, 1, true, 3), (2, 3, 0, true, 3), (3, 3, 1, true, 4)]
-    {
-        let (revision, transition) = (rollout.revision, Transition::Complete);
-        let completion = RolloutRequest::ApplyTransition { rollout: ROLLOUT, revision, transition };
-        assert!(fixture.request_rollout(completion).unwrap_err().contains("Conflict"));
-        let (shard, targets) = (ShardId(shard), vec![target; count]);
-        let request = RolloutRequest::AddFoundTargets {
-            rollout: ROLLOUT,
-            shard,
-            first_index,
-            targets,
-            is_last,
-        };
-        rollout = fixture.request_rollout(request).unwrap();
-        assert_eq!(rollout.plan.target_count, expected_count);
-        rollout = fixture.record_outcomes(0, vec![Upgraded; expected_count as usize]).unwrap();
+    let mut fixture = create_fixture();
+    fixture.start_plan("key", RolloutPlan { stages: vec![Stage::ALL], ..create_plan() }).unwrap();
+    for (index, unsearched_shards) in (0..).zip([&[2, 3][..], &[3], &[]]) {
+        fixture.add_targets(1).unwrap();
+        fixture.end_search(unsearched_shards);
+        assert!(fixture.send_step(DriverStep::Complete).unwrap_err().contains("Conflict"));
+        fixture.record_outcomes(index, vec![Upgraded]).unwrap();
+        assert_eq!(fixture.send_step(DriverStep::Complete).is_ok(), unsearched_shards.is_empty());
     }
+}
+
+#[test]
+fn halt_starts_the_rollback_and_moves_the_tag_back_in_one_commit() {
+    let (tag, stages) = (Some("stable".to_owned()), vec![Stage::ALL]);
+    let mut fixture =
+        start_rollout(RolloutPlan { tag, stages, rollback_on_halt: true, ..create_plan() });
+    fixture.record_outcomes(0, vec![Upgraded; 6]).unwrap();
+    fixture.send_step(DriverStep::MoveTag).unwrap();
+    assert_eq!(fixture.map.module_tags["stable"], hash_module(b"new"));
+
+    let source = fixture.send_step(DriverStep::Halt { reason: "traps".into() }).unwrap();
+    assert_eq!((source.state, source.halt_reason), (RolloutState::Aborted, Some("traps".into())));
+    let rollback = fixture.get_rollout(source.rollback.unwrap());
     assert_eq!(
-        fixture.apply_transition(rollout.revision, Transition::Complete).state,
-        RolloutState::Completed
+        (rollback.plan.rollback_of, rollback.plan.get_failure_limit()),
+        (Some(ROLLOUT), None)
     );
+    assert_eq!(fixture.map.module_tags["stable"], hash_module(b"old"));
+    assert_eq!(fixture.map.active_rollouts, [rollback.id].into());
+}
+
+#[test]
+fn forced_recovery_interrupts_a_rollout_until_it_is_resumed() {
+    let mut fixture = start_rollout(create_plan());
+    fixture.force_recovery();
+    let rollout = fixture.get_rollout(ROLLOUT);
+    assert_eq!((rollout.state, fixture.map.active_rollouts.len()), (RolloutState::Interrupted, 0));
+    let resumed = fixture.send_command(rollout.revision, RolloutCommand::Resume { force: false });
+    assert_eq!(resumed.unwrap().state, RolloutState::Running);
 }

@@ -12,11 +12,13 @@ use axum::{
 };
 use futures::StreamExt;
 use tokio::time::timeout;
+use vatwork_abi::limits::MAX_MODULE_BYTES;
 use vatwork_api::json::MAX_JSON_BYTES;
 
 use super::{
     ApiError,
     message::{ApiResult, describe_excess},
+    rollouts::MODULES_PATH,
 };
 use crate::{
     budget::{Budget, Holder, Lease},
@@ -30,16 +32,18 @@ const MAX_DISCARDED_BYTES: usize = 4 * MAX_JSON_BYTES;
 /// The lease covers the body's part of `budget`.
 pub(crate) async fn read_body(
     body: Body,
+    path: &str,
     budget: &Budget,
     holder: &Holder,
 ) -> ApiResult<(Vec<u8>, Option<Lease>)> {
+    let max_bytes = if path == MODULES_PATH { MAX_MODULE_BYTES } else { MAX_JSON_BYTES };
     let mut result = Ok((Vec::new(), None));
     visit_chunks(body, |chunk| {
         let Ok((contents, lease)) = &mut result else { return };
         lease.iter_mut().for_each(Lease::renew);
         let byte_count = contents.len() + chunk.len();
-        if byte_count > MAX_JSON_BYTES {
-            result = Err(describe_excess(format!("the body exceeds limit={MAX_JSON_BYTES} bytes")));
+        if byte_count > max_bytes {
+            result = Err(describe_excess(format!("the body exceeds limit={max_bytes} bytes")));
         } else if byte_count <= UNCHARGED_BYTES || budget.try_extend(holder, lease, chunk.len()) {
             contents.extend_from_slice(&chunk);
         } else {

@@ -135,6 +135,7 @@ pub(super) fn set_kernel_shards(kernel: &mut Kernel, map: &ClusterMap, config: &
     let down_shards = map.shards.iter().filter(|(_, placement)| !map.has_quorum(placement));
     kernel.set_down_shards(down_shards.map(|(&shard, _)| shard));
     kernel.set_tokens(map);
+    kernel.set_module_tags(&map.module_tags);
 }
 
 /// The controller may abandon an added shard that is still forming, so such a shard must hold no

@@ -99,6 +99,7 @@ impl Worker {
             waiting_for: status.waiting_for.map(|reason| reason.to_string()).or(recovery_status),
             stalls,
             statistics: kernel.map(|kernel| kernel.get_statistics()),
+            methods: kernel.map_or_else(Vec::new, |kernel| kernel.list_method_series()),
         })
     }
 }

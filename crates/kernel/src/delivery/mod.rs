@@ -29,7 +29,7 @@ use crate::{
     transaction::{MigrationTarget, Scope, Transaction, Version},
 };
 
-const DELIVERY_COST_NS: u64 = 3000;
+pub const DELIVERY_COST_NS: u64 = 3000;
 const FUEL_PER_NS: u64 = 2;
 pub const SETTLEMENT_BUDGET_NS: u64 = 200_000;
 
@@ -154,7 +154,7 @@ impl Kernel {
         match input {
             Ok(input) => self.start_execution(module, transaction, input, lane, Purpose::Event),
             Err(reason @ Reason::Trapped { .. }) => {
-                self.fail_event(component, lane, transaction.get_version(), reason.into());
+                self.fail_event(component, lane, &transaction, reason.into());
             }
             Err(reason) => self.reject_event(component, lane, reason.into()),
         }
@@ -241,6 +241,7 @@ impl Kernel {
             (result, false)
         };
         self.store.add_cost(fuel_used.min(self.config.execution_limits.slice_fuel) / FUEL_PER_NS);
+        delivery.transaction.guest_cost_ns = fuel_used / FUEL_PER_NS;
         let result = result.map(|abort| match delivery.purpose {
             Purpose::Event => self
                 .refuse_large_result(&delivery.transaction, abort.as_ref(), delivery.lane)
@@ -267,7 +268,7 @@ impl Kernel {
             _ if is_disk_limited => self.wait_for_disk_space(component, quota_bytes),
             (Purpose::Event, None) => self.commit_event(component, lane, transaction),
             (Purpose::Event, Some(rejection)) => {
-                self.fail_event(component, lane, transaction.get_version(), rejection)
+                self.fail_event(component, lane, &transaction, rejection)
             }
             (Purpose::Start(plan), rejection) => {
                 self.finish_start(component, *plan, rejection.map_or(Ok(transaction), Err))
@@ -290,7 +291,8 @@ impl Kernel {
         self.commit_event(component, lane, transaction);
     }
 
-    fn count_delivery(&mut self, component: HolderId, lane: Lane, has_failed: bool) {
+    fn count_delivery(&mut self, transaction: &Transaction, lane: Lane, has_failed: bool) {
+        let component = transaction.get_holder();
         match self.store.peek_event(component, lane) {
             Event::Message(message) => {
                 self.statistics.message_count += 1;
@@ -301,11 +303,16 @@ impl Kernel {
             }
             _ => self.statistics.notification_count += 1,
         }
-        self.activity.record_delivery(component, has_failed);
+        let sample = transaction.get_method_sample(has_failed);
+        self.activity.record_delivery(component, has_failed, sample.as_ref());
+        if let Some(sample) = sample {
+            let get_module = || self.store.get_component(component).module;
+            self.activity.modules.add_sample(&sample, self.now.monotonic, get_module);
+        }
     }
 
     fn commit_event(&mut self, component: HolderId, lane: Lane, transaction: Transaction) {
-        self.count_delivery(component, lane, false);
+        self.count_delivery(&transaction, lane, false);
         let event = self.pop_event(component, lane);
         if let Event::Notification { .. } = event {
             self.grant_retry_permit(&transaction);
@@ -319,15 +326,16 @@ impl Kernel {
         self.release_event(component, event);
     }
 
-    /// The delivery of the head of `lane`, which ran as `version`, has been rolled back.
+    /// The delivery of the head of `lane`, which ran as `transaction`, has been rolled back.
     fn fail_event(
         &mut self,
         component: HolderId,
         lane: Lane,
-        version: &Version,
+        transaction: &Transaction,
         rejection: Rejection<Identity>,
     ) {
-        self.count_delivery(component, lane, true);
+        self.count_delivery(transaction, lane, true);
+        let version = transaction.get_version();
         match rejection.reason {
             Reason::Trapped { .. } => self.handle_trap(component, lane, version, rejection),
             _ => self.reject_event(component, lane, rejection),

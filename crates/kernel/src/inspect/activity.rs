@@ -2,8 +2,9 @@
 //! storing them would add a write to each delivery.
 
 use rustc_hash::FxHashMap;
-use vatwork_types::{MonotonicTime, inspect::ComponentActivity};
+use vatwork_types::{MonotonicTime, inspect::ComponentActivity, method_counts::ComponentMethods};
 
+use super::method_meter::{IncarnationMethods, MethodSample, ModuleMethods};
 use crate::identity::HolderId;
 
 /// The recent load covers the current period and the one before it.
@@ -14,6 +15,8 @@ struct Counters {
     delivery_count: u64,
     failure_count: u64,
     has_incarnation_delivery: bool,
+    /// Of the current incarnation and of the one before it.
+    methods: [IncarnationMethods; 2],
     cpu_ns: u64,
     period: u64,
     /// The CPU time in `period - 1` and in `period`.
@@ -33,15 +36,24 @@ impl Counters {
 pub struct ActivityMeter {
     start_time: MonotonicTime,
     components: FxHashMap<HolderId, Counters>,
+    pub modules: ModuleMethods,
 }
 
 impl ActivityMeter {
     pub fn new(start_time: MonotonicTime) -> Self {
-        Self { start_time, components: FxHashMap::default() }
+        Self { start_time, components: FxHashMap::default(), modules: ModuleMethods::default() }
     }
 
-    pub fn record_delivery(&mut self, component: HolderId, is_failure: bool) {
+    pub fn record_delivery(
+        &mut self,
+        component: HolderId,
+        is_failure: bool,
+        sample: Option<&MethodSample>,
+    ) {
         let counters = self.components.entry(component).or_default();
+        if let Some(sample) = sample {
+            counters.methods[0].add_sample(sample);
+        }
         counters.delivery_count += 1;
         counters.has_incarnation_delivery = true;
         counters.failure_count += u64::from(is_failure);
@@ -59,9 +71,20 @@ impl ActivityMeter {
     }
 
     pub fn record_upgrade(&mut self, component: HolderId) {
-        self.components
-            .entry(component)
-            .and_modify(|counters| counters.has_incarnation_delivery = false);
+        if let Some(counters) = self.components.get_mut(&component) {
+            counters.has_incarnation_delivery = false;
+            counters.methods[1] = std::mem::take(&mut counters.methods[0]);
+        }
+    }
+
+    pub fn get_methods(&self, component: HolderId) -> ComponentMethods {
+        let [current_incarnation, previous_incarnation] =
+            self.components.get(&component).map_or_else(Default::default, |counters| {
+                counters.methods.each_ref().map(IncarnationMethods::list_counts)
+            });
+        // If a component moves between leaders that share this value, a rollout misses some of its deliveries.
+        let counter_id = self.start_time.0;
+        ComponentMethods { counter_id, current_incarnation, previous_incarnation }
     }
 
     /// Whether the current incarnation of `component` has had a delivery under this leader.
@@ -107,7 +130,7 @@ mod tests {
     fn recent_load_follows_the_cpu_time_and_the_totals_remain() {
         let mut meter = ActivityMeter::new(get_time(0));
         for second in 0..22 {
-            meter.record_delivery(COMPONENT, second % 2 == 0);
+            meter.record_delivery(COMPONENT, second % 2 == 0, None);
             meter.add_cpu_time(COMPONENT, 250_000_000, get_time(second));
             let activity = meter.get_activity(COMPONENT, get_time(second + 1));
             assert_eq!(activity.recent_cpu_us_per_s, 250_000, "second={second}");
@@ -125,7 +148,7 @@ mod tests {
     #[test]
     fn cleanup_of_a_removed_component_creates_no_counters() {
         let mut meter = ActivityMeter::new(get_time(0));
-        meter.record_delivery(COMPONENT, false);
+        meter.record_delivery(COMPONENT, false, None);
         meter.remove_component(COMPONENT);
         meter.add_cpu_time(COMPONENT, 1000, get_time(1));
         assert!(meter.components.is_empty());

@@ -2,6 +2,7 @@
 
 pub mod activity;
 mod dead_letter;
+pub mod method_meter;
 mod queue_heads;
 pub mod rollout_targets;
 mod search;
@@ -45,6 +46,10 @@ impl Kernel {
         self.store.get_cost_ns()
     }
 
+    pub fn list_method_series(&self) -> Vec<vatwork_types::method_counts::MethodSeries> {
+        self.activity.modules.list_series()
+    }
+
     pub(crate) fn answer_query(
         &mut self,
         principal: Principal,
@@ -79,8 +84,12 @@ impl Kernel {
             Query::ComponentSearch { filter, cursor } => Report::ComponentSearch(
                 self.search_components(&filter, cursor, search::SEARCH_PAGE_LENGTH),
             ),
-            Query::TargetStates { targets } => {
-                Report::TargetStates(self.look_up_components(targets, Self::find_target_state)?)
+            Query::ModuleTag { tag } => Report::ModuleTag(self.lifecycle.find_tagged_module(&tag)),
+            Query::TargetStates { targets, includes_methods } => {
+                let find_state = |kernel: &mut Self, component, incarnation| {
+                    kernel.find_target_state(component, incarnation, includes_methods)
+                };
+                Report::TargetStates(self.look_up_components(targets, find_state)?)
             }
             Query::HomeSearch { filter, cursor } => {
                 Report::HomeSearch(self.search_home(&filter, cursor))
@@ -129,7 +138,7 @@ impl Kernel {
     fn look_up_components<A, T>(
         &mut self,
         arguments: Vec<(ComponentId, A)>,
-        find: fn(&mut Self, ComponentId, A) -> Option<T>,
+        find: impl Fn(&mut Self, ComponentId, A) -> Option<T>,
     ) -> Result<Vec<Lookup<T>>, RequestError> {
         check_limit("component_count", arguments.len(), MAX_TARGET_QUERY_LENGTH)
             .map_err(|message| RequestError::Invalid { message })?;

@@ -49,6 +49,7 @@ impl Kernel {
         &mut self,
         component: ComponentId,
         queried_incarnation: Incarnation,
+        includes_methods: bool,
     ) -> Option<TargetState> {
         let holder = self.require_component(component).ok()?;
         let is_live = self.store.get_live_incarnation(holder).is_some();
@@ -79,6 +80,11 @@ impl Kernel {
             has_delivery,
             start,
             trap_count,
+            methods: if includes_methods {
+                self.activity.get_methods(holder)
+            } else {
+                Default::default()
+            },
         })
     }
 }

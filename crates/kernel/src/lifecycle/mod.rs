@@ -22,9 +22,10 @@ pub mod termination;
 pub mod upgrade;
 mod upgrade_check;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashSet;
+use vatwork_abi::ModuleHash;
 use vatwork_types::{MonotonicTime, ShardId};
 
 use self::{modules::Modules, placement::Placer, restore_hooks::RestoreHookScan};
@@ -34,6 +35,8 @@ use crate::identity::HolderId;
 pub struct Lifecycle {
     placer: Placer,
     modules: Modules,
+    /// A copy of those in the cluster map.
+    module_tags: BTreeMap<String, ModuleHash>,
     restore_hook_scan: RestoreHookScan,
     /// The components whose last migration under their running module failed.
     failed_migrations: FxHashSet<HolderId>,
@@ -47,6 +50,7 @@ impl Lifecycle {
         Self {
             placer: Placer::new(seed),
             modules: Modules::default(),
+            module_tags: BTreeMap::new(),
             restore_hook_scan: RestoreHookScan::default(),
             failed_migrations: FxHashSet::default(),
             unmeasured_pause: None,
@@ -61,6 +65,10 @@ impl Lifecycle {
     /// `component` has terminated, or has left this shard.
     pub fn remove_component(&mut self, component: HolderId) {
         self.failed_migrations.remove(&component);
+    }
+
+    pub fn find_tagged_module(&self, tag: &str) -> Option<ModuleHash> {
+        self.module_tags.get(tag).copied()
     }
 
     /// If so, the slice must end, so that the clock is read.

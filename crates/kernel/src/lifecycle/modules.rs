@@ -5,7 +5,7 @@
 
 mod tracker;
 
-use std::{rc::Rc, task::Poll, time::Duration};
+use std::{collections::BTreeMap, rc::Rc, task::Poll, time::Duration};
 
 use bytes::Bytes;
 pub(super) use tracker::Modules;
@@ -36,6 +36,18 @@ const MOVE_WAITER: HolderId = HolderId::KERNEL;
 const MODULE_TASK: Task = Task::for_shard(TaskKind::Modules, WorkClass::Foreground);
 
 impl Kernel {
+    /// Sets the module that each tag stands for in later spawns and upgrades.
+    pub fn set_module_tags(&mut self, tags: &BTreeMap<String, ModuleHash>) {
+        if self.lifecycle.module_tags != *tags {
+            self.lifecycle.module_tags = tags.clone();
+        }
+    }
+
+    /// `module` is a hash, or stands for a tag.
+    pub(super) fn resolve_module_tag(&self, module: ModuleHash) -> Option<ModuleHash> {
+        module.get_tag().map_or(Some(module), |tag| self.lifecycle.find_tagged_module(tag))
+    }
+
     pub(crate) fn load_module_uses(&mut self) {
         for ModuleUseKey(module) in self.store.load_table() {
             self.adjust_module_use(module, 0);

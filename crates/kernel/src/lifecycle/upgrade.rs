@@ -90,6 +90,10 @@ impl Kernel {
         arguments: Value,
         options: &UpgradeOptions,
     ) {
+        let Some(hash) = self.resolve_module_tag(hash) else {
+            let error = ServiceError::UnknownModule { module: hash };
+            return self.fail_start(component, hash, options.dry_run, error);
+        };
         if self.load_running_defaults(component).is_pending() {
             return self.scheduler.block_lane(component, Lane::Admin);
         }

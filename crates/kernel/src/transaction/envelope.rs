@@ -6,11 +6,13 @@ use serde::Serialize;
 use vatwork_abi::{
     Completion, Event, Failure, LocalName, Reason, Record, Rejection, SchemaOwner, Value,
 };
+use vatwork_types::method_counts::MethodCounts;
 
 use super::{Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name};
 use crate::{
-    delivery::{Purpose, dead_letters::truncate_text},
+    delivery::{DELIVERY_COST_NS, Purpose, dead_letters::truncate_text},
     identity::{Identity, Message, Sender, map_outcome, map_value},
+    inspect::method_meter::{EntryIndex, MethodSample},
     names::{get_lifetime, get_root_name},
     promises::{get_outcome_bytes, watchers::extend_retry_chain},
     references::bodies::records::is_body_name,
@@ -43,6 +45,15 @@ impl Transaction {
     /// Encodes a [`vatwork_abi::Delivery`] of `event`, which may be only the first fields of one.
     pub fn encode_delivery(&self, event: &impl Serialize) -> Vec<u8> {
         encode(&(self.version.incarnation, self.unix_us, get_root_name(self.get_holder()), event))
+    }
+
+    /// `None` unless the guest has received a message or a notification.
+    pub fn get_method_sample(&self, is_aborted: bool) -> Option<MethodSample<'_>> {
+        let is_rejection = |effect: &Effect| matches!(effect, Effect::Resolve(_, Err(_)));
+        let has_failed = is_aborted || self.changes.effects.iter().any(is_rejection);
+        let cpu_ns = DELIVERY_COST_NS + self.guest_cost_ns + self.total_cost_ns;
+        let counts = MethodCounts::from_delivery(has_failed, cpu_ns);
+        Some(MethodSample { manifest: &self.version.manifest, entry: self.entry?, counts })
     }
 }
 
@@ -84,7 +95,8 @@ impl Scope<'_> {
         }
 
         let Message { method, arguments, .. } = self.store.peek_message(self.holder, lane);
-        if version.manifest.find_kind(kind).and_then(|kind| kind.find_method(method)).is_none() {
+        let entry = EntryIndex::find_method(&version.manifest, kind, method);
+        if entry.is_none() {
             return Err(Reason::NoSuchMethod { kind: kind.to_owned(), method: method.clone() });
         }
         encode_into(method, &mut input);
@@ -94,7 +106,7 @@ impl Scope<'_> {
             let arguments = arguments.clone();
             encode_into(&self.import_value(arguments), &mut input);
         }
-        self.transaction.trace = trace;
+        (self.transaction.trace, self.transaction.entry) = (trace, entry);
         self.transaction.reply = reply.map_or(Reply::NotExpected, Reply::Pending);
         if self.transaction.is_own_message {
             // A retry loop cannot escape back-off through a message to itself.
@@ -128,6 +140,8 @@ impl Scope<'_> {
         }
         let handler =
             get_schema_name(&self.transaction.version.schemas, watcher.handler).to_owned();
+        self.transaction.entry =
+            EntryIndex::find_handler(&self.transaction.version.manifest, &handler);
         let context = self.store.inline_record(watcher.context);
         let context =
             self.transaction.version.restore_schema_version(Some(watcher.handler), context);

@@ -40,6 +40,7 @@ use crate::{
     delivery::dead_letters::truncate_text,
     flow_control::downstream::Trace,
     identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain},
+    inspect::method_meter::EntryIndex,
     names::NameAllocator,
     promises::watchers::Trigger,
     quota::payers::Origin,
@@ -209,6 +210,10 @@ pub struct Transaction {
     /// The part of `staged_bytes` that the commit does not write: repeated and spilled bodies.
     shared_bytes: usize,
     total_cost_ns: u64,
+    /// What the delivery of a message or a notification runs.
+    entry: Option<EntryIndex>,
+    /// The estimated time of the guest's own instructions, once it has finished.
+    pub guest_cost_ns: u64,
 }
 
 impl Transaction {
@@ -238,6 +243,8 @@ impl Transaction {
             staged_bytes: 0,
             shared_bytes: 0,
             total_cost_ns: 0,
+            entry: None,
+            guest_cost_ns: 0,
         }
     }
 

@@ -339,8 +339,11 @@ fn rollout_learns_the_traps_and_the_last_delivery_of_a_collected_target() {
             terminate_component(&mut client, component);
         }
         let targets = vec![(client.identify_owner(target.root), 2)];
-        let initial_report =
-            run_query(&mut client, 2, Query::TargetStates { targets: targets.clone() });
+        let initial_report = run_query(
+            &mut client,
+            2,
+            Query::TargetStates { includes_methods: false, targets: targets.clone() },
+        );
         let Report::TargetStates(states) = &initial_report else {
             panic!("report={initial_report:?}")
         };
@@ -360,7 +363,10 @@ fn rollout_learns_the_traps_and_the_last_delivery_of_a_collected_target() {
         client.restart_leader(2);
         client.run_for(RETENTION * 2);
         assert_eq!(list_components(&mut client, 2), []);
-        assert_eq!(run_query(&mut client, 2, Query::TargetStates { targets }), initial_report);
+        assert_eq!(
+            run_query(&mut client, 2, Query::TargetStates { includes_methods: false, targets }),
+            initial_report
+        );
         assert_eq!(client.audit_state().table_row_counts["rollout_exits"], 1);
     }
 }

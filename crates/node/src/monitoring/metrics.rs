@@ -11,6 +11,7 @@ use prometheus_client::{
 use vatwork_types::{
     inspect::ShardStatistics,
     latency::BUCKET_BOUNDS_US,
+    method_counts::MethodCounts,
     overload::Cause,
     progress::WorkQueue,
     status::{NodeStatus, ReplicaRole, ReplicaSummary, WorkerTimes},
@@ -105,6 +106,13 @@ const SHARD_METRICS: &[Metric<ShardStatistics>] = &[
     ("shard_storage_quota_bytes", Gauge, |shard| shard.storage_quota_bytes, "What each component can store at present."),
 ];
 
+#[rustfmt::skip]
+const METHOD_METRICS: &[Metric<MethodCounts>] = &[
+    ("method_delivery_count", Counter, |counts| counts.delivery_count, "Deliveries to a method or handler."),
+    ("method_failure_count", Counter, |counts| counts.failure_count, "Deliveries that returned an error, trapped or rejected a promise."),
+    ("method_cpu_ns", Counter, |counts| counts.cpu_ns, "CPU time of the deliveries, estimated from their fuel and syscalls."),
+];
+
 pub(crate) fn render_metrics(status: NodeStatus) -> String {
     let mut registry = Registry::with_prefix("vatwork");
     registry.register_collector(Box::new(StatusCollector(status)));
@@ -141,10 +149,30 @@ impl Collector for StatusCollector {
             });
             encode_family(encoder, name, *kind, help, samples)?;
         }
+        encode_methods(encoder, node)?;
         encode_refusals(encoder, node)?;
         encode_stalls(encoder, node)?;
         encode_call_latency(encoder, node)
     }
+}
+
+fn encode_methods(encoder: &mut DescriptorEncoder, node: &NodeStatus) -> fmt::Result {
+    // The encoder writes a label's value as it is, and a module chooses these names.
+    let escape = |text: &str| text.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
+    for (name, kind, get_value, help) in METHOD_METRICS {
+        let samples = node.replicas.iter().flat_map(|replica| {
+            replica.methods.iter().map(|series| {
+                let mut labels = create_labels(replica);
+                let module = series.module.map_or("other".into(), |module| format!("{module:.12}"));
+                labels.push(("module", module));
+                labels.push(("package", escape(&series.package)));
+                labels.push(("method", escape(&series.method)));
+                (labels, get_value(&series.counts))
+            })
+        });
+        encode_family(encoder, name, *kind, help, samples)?;
+    }
+    Ok(())
 }
 
 /// Every cause has a series from the start, so that `rate` sees its first refusals.

@@ -14,21 +14,25 @@ pub const STALE_HALT_REASON: &str = "stale";
 #[derive(Default)]
 pub struct Observations {
     responses: Vec<Rollout>,
-    has_ended_soak: bool,
+    /// The revisions at which a driver has asked to end a soak.
+    soak_end_revisions: BTreeSet<u64>,
     upgraded_indexes: BTreeSet<u32>,
+}
+
+fn count_processed_targets(Rollout { progress, .. }: &Rollout) -> u32 {
+    progress.target_count - progress.get_pending_count()
 }
 
 impl Observations {
     /// Returns the number of responses that precede `request`.
     pub fn record_request(&mut self, request: &RolloutRequest) -> usize {
         match request {
-            RolloutRequest::ApplyTransition { transition: Transition::EndSoak, .. } => {
-                self.has_ended_soak = true
+            RolloutRequest::Step { revision, step: DriverStep::EndSoak, .. } => {
+                self.soak_end_revisions.insert(*revision);
             }
-            RolloutRequest::RecordOutcomes { first_index, outcomes, .. } => {
-                let upgraded = (*first_index..)
-                    .zip(outcomes)
-                    .filter(|(_, outcome)| **outcome == TargetOutcome::Upgraded);
+            RolloutRequest::Step { step: DriverStep::RecordOutcomes(outcomes), .. } => {
+                let upgraded =
+                    outcomes.iter().filter(|(_, outcome)| *outcome == TargetOutcome::Upgraded);
                 self.upgraded_indexes.extend(upgraded.map(|(index, _)| index));
             }
             _ => {}
@@ -47,14 +51,16 @@ impl Observations {
                 matches!(earlier.state, RolloutState::Completed | RolloutState::Aborted);
             let is_successor = rollout.id == earlier.id
                 && rollout.revision >= earlier.revision
-                && rollout.get_next_index() >= earlier.get_next_index()
+                && count_processed_targets(rollout) >= count_processed_targets(earlier)
                 && rollout.progress.upgraded_count >= earlier.progress.upgraded_count
                 && (rollout.state == earlier.state
                     || (!has_ended && rollout.revision > earlier.revision));
             assert!(is_successor, "rollout: {rollout:?} followed {earlier:?}");
         }
-        if let RolloutRequest::RecordOutcomes { first_index, outcomes, .. } = request {
-            let is_recorded = rollout.get_next_index() >= first_index + outcomes.len() as u32;
+        if let RolloutRequest::Step { step: DriverStep::RecordOutcomes(outcomes), .. } = request {
+            // The simulated drivers take the targets in order.
+            let is_recorded =
+                outcomes.iter().all(|(index, _)| *index < count_processed_targets(rollout));
             assert!(is_recorded, "rollout: {rollout:?} lacks {request:?}");
         }
         assert!(self.is_state_valid(rollout), "rollout: wrong state in {rollout:?}");
@@ -64,17 +70,30 @@ impl Observations {
     /// A rollout runs neither past its failure limit, nor past its canaries before the soak has ended.
     fn is_state_valid(&self, rollout: &Rollout) -> bool {
         let Rollout { plan, progress, .. } = rollout;
-        let may_pass_canaries = plan.canary_count == 0 || self.has_ended_soak;
+        // Each ended soak permits one more stage, and those that add no component.
+        let stage_index = progress.stage_index as usize;
+        let are_stages_soaked = stage_index <= self.soak_end_revisions.len()
+            || (stage_index > 1
+                && !self.soak_end_revisions.is_empty()
+                && progress.upgraded_count >= plan.stages[1].get_count(0));
+        let stage_limit = rollout.get_stage_limit();
         match &rollout.state {
-            RolloutState::Planning => progress.stored_target_count < plan.target_count,
+            RolloutState::Planning => count_processed_targets(rollout) == 0,
             RolloutState::Running => {
-                progress.failed_count <= progress.accepted_failure_count + plan.max_failure_count
-                    && (may_pass_canaries || progress.upgraded_count < plan.canary_count)
+                Some(progress.failed_count.saturating_sub(progress.accepted_failure_count))
+                    <= plan.max_failure_count
+                    && are_stages_soaked
+                    && stage_limit.is_none_or(|limit| progress.upgraded_count < limit)
             }
-            RolloutState::Soaking => progress.upgraded_count >= plan.canary_count,
+            RolloutState::Soaking => {
+                stage_limit.is_some_and(|limit| progress.upgraded_count >= limit)
+            }
+            RolloutState::AwaitingPromotion => {
+                plan.manual_promotion && stage_index < self.soak_end_revisions.len()
+            }
             RolloutState::Halted { reason } => reason != STALE_HALT_REASON,
-            RolloutState::Completed => rollout.get_next_index() == plan.target_count,
-            RolloutState::Aborted => true,
+            RolloutState::Completed => progress.get_pending_count() == 0,
+            RolloutState::Aborted | RolloutState::Resuming | RolloutState::Interrupted => true,
         }
     }
 
@@ -102,7 +121,7 @@ impl Observations {
                         next_module.is_some_and(|module| module != target.module);
                     (2, has_other_module || model.components[&actor].is_termination_requested)
                 }
-                None => continue,
+                None | Some(TargetOutcome::Requested) => continue,
             };
             assert!(
                 is_justified,

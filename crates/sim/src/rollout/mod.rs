@@ -1,5 +1,5 @@
 //! One rollout, run by two concurrent drivers that crash, halt, resume and abort at random. They
-//! follow the protocol of `vatwork rollout`, while other clients upgrade the same components.
+//! follow the protocol of `vatwork-rollouts`, while other clients upgrade the same components.
 
 mod checks;
 
@@ -8,7 +8,7 @@ use std::{cell::RefCell, time::Duration};
 use futures::future::{join, join_all};
 use rand::{Rng, seq::IndexedRandom};
 use vatwork_abi::{
-    Reason, Value,
+    Reason,
     codec::decode_value,
     services::{ServiceError, UpgradeOptions},
 };
@@ -44,10 +44,7 @@ pub async fn run_rollout(context: &TaskContext) {
     let drivers = Drivers { context, plan, targets, observations: RefCell::default() };
     let (first, _) = join(drivers.run_driver(), drivers.run_driver()).await;
     let rollout = drivers.request_rollout(RolloutRequest::Get { rollout: first.id }).await;
-    let request = RolloutRequest::ListTargets { rollout: rollout.id, first_index: 0 };
-    let Ok(RolloutResponse::Targets(statuses)) = drivers.send_request(request).await else {
-        panic!("rollout={} has no targets", rollout.id);
-    };
+    let statuses = drivers.list_targets(&rollout).await;
     let (observations, targets) = (drivers.observations.take(), drivers.targets);
     let check = context.access_workload(move |workload| {
         observations.check_outcomes(&workload.model, &rollout, &targets, &statuses);
@@ -64,18 +61,25 @@ fn create_plan(workload: &mut Workload) -> (RolloutPlan, Vec<(Actor, Target)>) {
         let previous_module = model.find_module(actor, previous_incarnation).expect("it started");
         (actor, Target { component, previous_incarnation, previous_module, module })
     });
+    let canary_counts = *[&[][..], &[1], &[2], &[1, 3]].choose(random).expect("it is not empty");
     let plan = RolloutPlan {
         description,
-        target_count: targets.len() as u32,
-        arguments: Value::null(),
-        allow_removed_methods: false,
-        canary_count: random.random_range(0..3),
-        soak_duration_ms: 0,
-        concurrency: random.random_range(1..4),
-        max_failure_count: random.random_range(0..2),
-        max_trap_count: 0,
+        module: Some(module),
+        labels: [("rollout".to_owned(), "all".to_owned())].into(),
+        stages: canary_counts.iter().copied().map(Stage::Count).chain([Stage::ALL]).collect(),
+        manual_promotion: !canary_counts.is_empty() && random.random(),
+        concurrency: Some(random.random_range(1..4)),
+        max_failure_count: Some(random.random_range(0..2)),
+        ..RolloutPlan::default()
     };
     (plan, targets.collect())
+}
+
+fn create_step(
+    &Rollout { id: rollout, revision, progress, .. }: &Rollout,
+    step: DriverStep,
+) -> RolloutRequest {
+    RolloutRequest::Step { rollout, revision, target_revision: progress.target_revision, step }
 }
 
 impl Drivers<'_> {
@@ -90,32 +94,47 @@ impl Drivers<'_> {
         }
     }
 
+    /// After a conflict with the other driver, this reads the rollout instead.
     async fn request_rollout(&self, request: RolloutRequest) -> Rollout {
-        let earlier = self.observations.borrow_mut().record_request(&request);
-        let response = self.send_request(request.clone()).await;
-        let Ok(RolloutResponse::Rollout(rollout)) = response else {
-            panic!("{request:?} got response={response:?}");
-        };
-        assert_eq!(rollout.plan, self.plan, "the plan of a rollout changed");
-        self.observations.borrow_mut().check_response(earlier, &request, &rollout);
-        *rollout
-    }
-
-    /// Both drivers store the same plan under the same key, as a resend does.
-    async fn store_plan(&self) -> Rollout {
-        let (key, plan) = (self.plan.description.clone(), self.plan.clone());
-        let mut rollout =
-            self.request_rollout(RolloutRequest::Create { key, plan, pending_search: None }).await;
-        for (first_index, page) in (0..).step_by(PAGE_SIZE).zip(self.targets.chunks(PAGE_SIZE)) {
-            let targets = page.iter().map(|(_, target)| *target).collect();
-            let request = RolloutRequest::AddTargets { rollout: rollout.id, first_index, targets };
-            rollout = self.request_rollout(request).await;
+        match (self.try_request_rollout(&request).await, &request) {
+            (Some(rollout), _) => rollout,
+            (
+                None,
+                &(RolloutRequest::Step { rollout, .. } | RolloutRequest::Command { rollout, .. }),
+            ) => {
+                let rollout = self.try_request_rollout(&RolloutRequest::Get { rollout }).await;
+                rollout.expect("reading causes no conflict")
+            }
+            (None, _) => panic!("{request:?} got a conflict"),
         }
-        rollout
     }
 
+    async fn try_request_rollout(&self, request: &RolloutRequest) -> Option<Rollout> {
+        let earlier = self.observations.borrow_mut().record_request(request);
+        let rollout = match self.send_request(request.clone()).await {
+            Ok(RolloutResponse::Rollout(rollout)) => rollout,
+            Err(RequestError::Conflict { .. }) => return None,
+            response => panic!("{request:?} got response={response:?}"),
+        };
+        let plan =
+            RolloutPlan { description: self.plan.description.clone(), ..rollout.plan.clone() };
+        assert_eq!(plan, self.plan, "the plan of a rollout changed");
+        self.observations.borrow_mut().check_response(earlier, request, &rollout);
+        Some(*rollout)
+    }
+
+    async fn list_targets(&self, rollout: &Rollout) -> Vec<TargetStatus> {
+        let request = RolloutRequest::ListTargets { rollout: rollout.id, first_index: 0 };
+        match self.send_request(request).await {
+            Ok(RolloutResponse::Targets(statuses)) => statuses,
+            response => panic!("rollout={} has no targets: {response:?}", rollout.id),
+        }
+    }
+
+    /// Both drivers start the same plan under the same key, as a resend does.
     async fn run_driver(&self) -> Rollout {
-        let mut rollout = self.store_plan().await;
+        let (key, plan) = (self.plan.description.clone(), self.plan.clone());
+        let mut rollout = self.request_rollout(RolloutRequest::Start { key, plan }).await;
         while !matches!(rollout.state, RolloutState::Completed | RolloutState::Aborted) {
             self.context.sleep_for(STEP_DELAY).await;
             rollout = self.request_rollout(self.run_step(&rollout).await).await;
@@ -125,42 +144,67 @@ impl Drivers<'_> {
 
     /// Returns the request that ends the step.
     async fn run_step(&self, current: &Rollout) -> RolloutRequest {
-        let (rollout, mut revision) = (current.id, current.revision);
+        let (rollout, revision) = (current.id, current.revision);
+        let create_command = |command| RolloutRequest::Command { rollout, revision, command };
         let choose_event = |workload: &mut Workload| workload.cluster.random.random_range(0..50);
-        let transition = match (self.context.access_workload(choose_event).await, &current.state) {
-            (0, _) => {
-                let abort = RolloutRequest::ApplyTransition {
-                    rollout,
-                    revision,
-                    transition: Transition::Abort,
-                };
-                // The other driver may have completed the rollout, which makes this a conflict.
-                _ = self.send_request(abort).await;
-                return RolloutRequest::Get { rollout };
+        let step = match (self.context.access_workload(choose_event).await, &current.state) {
+            (_, RolloutState::Planning) => {
+                let targets = self.targets.iter().skip(current.progress.target_count as usize);
+                let page = targets
+                    .take(PAGE_SIZE)
+                    .map(|&(_, target)| TargetStatus { target, outcome: None });
+                match Vec::from_iter(page) {
+                    page if page.is_empty() => {
+                        DriverStep::EndSearch { unsearched_shards: [].into() }
+                    }
+                    page => DriverStep::AddTargets(page),
+                }
             }
+            (0, _) => return create_command(RolloutCommand::Abort),
             (1..5, _) => {
-                revision -= 1;
-                Transition::Halt { reason: STALE_HALT_REASON.into() }
+                let stale = Rollout { revision: revision - 1, ..current.clone() };
+                return create_step(&stale, DriverStep::Halt { reason: STALE_HALT_REASON.into() });
             }
-            (_, RolloutState::Halted { .. }) => Transition::Resume { trap_count: 0, loss_count: 0 },
-            (5..8, _) => Transition::Halt { reason: "traps".into() },
-            (_, RolloutState::Soaking) => Transition::EndSoak,
-            _ if current.get_batch_size() == 0 => Transition::Complete,
+            (_, RolloutState::Halted { .. } | RolloutState::Interrupted) => {
+                return create_command(RolloutCommand::Resume { force: true });
+            }
+            (_, RolloutState::Resuming) => {
+                DriverStep::Accept { acceptance: Acceptance::default(), ends_soak: false }
+            }
+            (5..8, _) => DriverStep::Halt { reason: "traps".into() },
+            (_, RolloutState::Soaking) => DriverStep::EndSoak,
+            (_, RolloutState::AwaitingPromotion) => return create_command(RolloutCommand::Promote),
+            _ if current.progress.get_pending_count() == 0 => DriverStep::Complete,
             _ => return self.run_batch(current).await,
         };
-        RolloutRequest::ApplyTransition { rollout, revision, transition }
+        create_step(current, step)
     }
 
     async fn run_batch(&self, current: &Rollout) -> RolloutRequest {
-        let (rollout, first_index) = (current.id, current.get_next_index());
-        let batch = &self.targets[first_index as usize..][..current.get_batch_size() as usize];
+        let (reload, statuses) =
+            (RolloutRequest::Get { rollout: current.id }, self.list_targets(current).await);
+        let pending = (0..).zip(statuses).filter(|(_, status)| status.is_pending());
+        let indexes = Vec::from_iter(
+            pending.map(|(index, _)| index).take(current.get_batch_limit() as usize),
+        );
+        if self
+            .try_request_rollout(&create_step(current, DriverStep::BeginBatch(indexes.clone())))
+            .await
+            .is_none()
+        {
+            return reload;
+        }
+        let batch = indexes.iter().map(|&index| self.targets[index as usize]);
         let outcomes =
-            join_all(batch.iter().map(|&(actor, target)| self.process_target(actor, target))).await;
+            join_all(batch.map(|(actor, target)| self.process_target(actor, target))).await;
         if self.context.sample_bool(0.2).await {
             tracing::info!("rollout: a driver crashed before it recorded its batch");
-            return RolloutRequest::Get { rollout };
+            return reload;
         }
-        RolloutRequest::RecordOutcomes { rollout, first_index, outcomes }
+        create_step(
+            current,
+            DriverStep::RecordOutcomes(indexes.into_iter().zip(outcomes).collect()),
+        )
     }
 
     async fn process_target(&self, actor: Actor, target: Target) -> TargetOutcome {

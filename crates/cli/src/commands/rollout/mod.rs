@@ -1,29 +1,28 @@
-//! `vatwork rollout`
+//! `vatwork rollout`. The cluster performs a rollout; these commands start, watch and control it.
 
-mod cluster;
-mod driver;
 mod planning;
 mod report;
-mod search;
+mod watch;
 
-use anyhow::{Result, bail};
-use vatwork_types::{
-    RolloutId,
-    rollout::{RolloutState, Transition},
-};
+use anyhow::Result;
+use vatwork_types::{RolloutId, rollout::RolloutCommand};
 
-use self::{cluster::Cluster, driver::Driver};
+use self::watch::watch_rollout;
 use crate::{connection::ConnectionOptions, output::OutputOptions};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Upgrade the selected components: canaries first, then the rest in batches
+    /// Upgrade the selected components in stages, and halt if the new version is worse
     Start(planning::StartArguments),
-    /// Continue a rollout whose command has ended
+    /// Wait until a rollout has ended, has halted or awaits its promotion
+    Watch(RolloutOptions),
+    /// Start the next stage of a rollout with --manual-promotion
+    Promote(RolloutOptions),
+    /// Continue an interrupted or halted rollout
     Resume {
         #[command(flatten)]
         options: RolloutOptions,
-        /// Continue a halted rollout, accepting the failures and traps so far, or idle canaries
+        /// End a halt, accepting the failures, traps and worse methods so far, or idle canaries
         #[arg(long)]
         force: bool,
     },
@@ -31,7 +30,7 @@ pub enum Command {
     Abort(RolloutOptions),
     /// Abort a rollout, and start another that restores its components' previous modules
     Rollback(planning::RollbackArguments),
-    /// Show a rollout's progress, failures and skipped components
+    /// Show a rollout's progress, its canaries' methods, and what it has not upgraded
     Status(RolloutOptions),
     /// List rollouts, oldest first
     List(CommonOptions),
@@ -43,14 +42,6 @@ pub struct CommonOptions {
     output: OutputOptions,
     #[command(flatten)]
     connection: ConnectionOptions,
-}
-
-impl CommonOptions {
-    fn run_command(&self, command: impl AsyncFnOnce(Cluster<'_>) -> Result<()>) -> Result<()> {
-        let connection = &self.connection;
-        connection
-            .run_without_timeout(async |operator| command(Cluster { operator, connection }).await)
-    }
 }
 
 #[derive(clap::Args)]
@@ -66,45 +57,37 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Start(arguments) => planning::run_start(arguments),
         Command::Rollback(arguments) => planning::run_rollback(arguments),
-        Command::Resume { options: RolloutOptions { id, common }, force } => {
-            common.run_command(async |cluster| {
-                let mut driver = Driver::load(cluster, id).await?;
-                if force {
-                    driver.end_halt().await?;
-                }
-                finish_rollout(cluster, driver, &common.output).await
+        Command::Watch(options) => command_and_watch(options, None),
+        Command::Promote(options) => command_and_watch(options, Some(RolloutCommand::Promote)),
+        Command::Resume { options, force } => {
+            command_and_watch(options, Some(RolloutCommand::Resume { force }))
+        }
+        Command::Abort(RolloutOptions { id, common }) => {
+            common.connection.run_command(async |operator| {
+                let rollout = operator.command_rollout(id, RolloutCommand::Abort).await?;
+                report::print_status(operator, &rollout, &common.output).await
             })
         }
-        Command::Abort(RolloutOptions { id, common }) => common.run_command(async |cluster| {
-            cluster.apply_transition(&cluster.get_rollout(id).await?, Transition::Abort).await?;
-            report::print_status(cluster, id, &common.output).await
-        }),
-        Command::Status(RolloutOptions { id, common }) => common
-            .run_command(async |cluster| report::print_status(cluster, id, &common.output).await),
-        Command::List(common) => common.run_command(async |cluster| {
-            report::print_rollouts(&cluster.list_rollouts().await?, &common.output)
+        Command::Status(RolloutOptions { id, common }) => {
+            common.connection.run_command(async |operator| {
+                report::print_status(operator, &operator.get_rollout(id).await?, &common.output)
+                    .await
+            })
+        }
+        Command::List(common) => common.connection.run_command(async |operator| {
+            report::print_rollouts(&operator.list_rollouts().await?, &common.output)
         }),
     }
 }
 
-/// Drives a rollout until it stops, prints its status, and fails unless it has completed.
-async fn finish_rollout(
-    cluster: Cluster<'_>,
-    driver: Driver<'_>,
-    output: &OutputOptions,
+fn command_and_watch(
+    RolloutOptions { id, common }: RolloutOptions,
+    command: Option<RolloutCommand>,
 ) -> Result<()> {
-    let rollout = driver.run().await?;
-    let id = rollout.id;
-    report::print_status(cluster, id, output).await?;
-    match rollout.state {
-        RolloutState::Completed => Ok(()),
-        RolloutState::Halted { reason } => bail!(
-            "rollout={id} is halted: {reason}; undo it with `vatwork rollout rollback {id}`, or \
-             continue with `vatwork rollout resume {id} --force`"
-        ),
-        RolloutState::Planning => bail!(
-            "rollout={id} has an incomplete plan and has upgraded nothing; abort it and start another"
-        ),
-        state => bail!("rollout={id} is {}", report::get_state_name(&state)),
-    }
+    common.connection.run_without_timeout(async |operator| {
+        if let Some(command) = command {
+            common.connection.apply_timeout(operator.command_rollout(id, command)).await?;
+        }
+        watch_rollout(operator, id, &common).await
+    })
 }

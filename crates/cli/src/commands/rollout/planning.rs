@@ -1,25 +1,13 @@
-//! `vatwork rollout start` and `vatwork rollout rollback`: selects targets and stores the plan.
+//! `vatwork rollout start` and `vatwork rollout rollback`: turns the options into a plan.
 
-use std::{collections::HashMap, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use vatwork_abi::Value;
-use vatwork_types::{
-    inspect::ComponentFilter,
-    rollout::{MAX_BATCH_SIZE, PendingSearch, RolloutPlan, RolloutState, Target, Transition},
-};
+use vatwork_client::Operator;
+use vatwork_types::rollout::{MAX_BATCH_SIZE, RolloutPlan, Stage};
 
-use super::{
-    CommonOptions, RolloutOptions,
-    cluster::{Cluster, UpgradedTarget, truncate_text},
-    driver::Driver,
-    finish_rollout, report,
-    search::{PLANNING_TIMEOUT, describe_silent_shards, require_all_shards},
-};
-use crate::{
-    input,
-    output::{OutputOptions, format_list},
-};
+use super::{CommonOptions, RolloutOptions, report, watch::watch_rollout};
+use crate::input;
 
 const MIN_HASH_PREFIX_LENGTH: usize = 8;
 
@@ -29,11 +17,20 @@ pub struct StartArguments {
     module: PathBuf,
     #[command(flatten)]
     selector: Selector,
-    /// Components to upgrade first and observe for --soak
-    #[arg(long, default_value_t = 1, value_name = "COUNT")]
-    canary: u32,
     #[command(flatten)]
     plan: PlanOptions,
+    /// Restore the upgraded components if the rollout halts
+    #[arg(long)]
+    rollback_on_halt: bool,
+    /// Proceed although the previous version could not be restored
+    #[arg(long)]
+    allow_irreversible: bool,
+    /// Halt when a method's failure rate is this many percentage points above twice the old version's odds
+    #[arg(long, default_value_t = RolloutPlan::default().max_error_increase, value_name = "POINTS")]
+    max_error_increase: u32,
+    /// Halt when a method takes more than this multiple of the old version's CPU time
+    #[arg(long, default_value_t = RolloutPlan::default().max_slowdown, value_name = "FACTOR")]
+    max_slowdown: u32,
     #[command(flatten)]
     common: CommonOptions,
 }
@@ -42,9 +39,6 @@ pub struct StartArguments {
 pub struct RollbackArguments {
     #[command(flatten)]
     rollout: RolloutOptions,
-    /// Components to roll back first and observe for --soak
-    #[arg(long, default_value_t = 0, value_name = "COUNT")]
-    canary: u32,
     #[command(flatten)]
     plan: PlanOptions,
 }
@@ -58,6 +52,9 @@ struct Selector {
     /// Select components with this label; may be repeated, and all must match
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = input::parse_label)]
     labels: Vec<(String, String)>,
+    /// Move this module tag to the new version; alone, it selects the components that run the tag's module
+    #[arg(long)]
+    tag: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -68,20 +65,31 @@ struct PlanOptions {
     /// Run the checks and the new start of every selected component, report, and change nothing
     #[arg(long)]
     dry_run: bool,
-    /// How long to observe the canaries, such as 90s or 5min
+    /// How many components are upgraded after each stage [default: 1%,10%,100%; in a rollback 100%]
+    #[arg(long, value_delimiter = ',', value_name = "COUNT_OR_PERCENT,...")]
+    stages: Vec<Stage>,
+    /// Short for --stages COUNT,100%
+    #[arg(long, value_name = "COUNT", conflicts_with = "stages")]
+    canary: Option<u32>,
+    /// How long to observe each stage but the last, such as 90s or 5min
     #[arg(long, default_value = "30s", value_name = "DURATION")]
     soak: humantime::Duration,
+    /// Wait for `rollout promote` after each soak
+    #[arg(long)]
+    manual_promotion: bool,
+    /// Return once the rollout has started
+    #[arg(long, conflicts_with = "dry_run")]
+    detach: bool,
     /// Components to upgrade at a time [default: 16, or 256 for a dry run]
-    #[arg(long, default_value_t = 16, hide_default_value = true, value_name = "COUNT")]
-    #[arg(default_value_if("dry_run", "true", "256"))]
+    #[arg(long, value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_BATCH_SIZE)))]
-    concurrency: u32,
-    /// Halt when more upgrades than this have failed
-    #[arg(long, default_value_t = 0, value_name = "COUNT")]
-    max_failures: u32,
-    /// Halt when the upgraded components have trapped more often than this in all
-    #[arg(long, default_value_t = 0, value_name = "COUNT")]
-    max_traps: u64,
+    concurrency: Option<u32>,
+    /// Halt when more upgrades than this have failed [default: 0; in a rollback unlimited]
+    #[arg(long, value_name = "COUNT")]
+    max_failures: Option<u32>,
+    /// Halt when the upgraded components have trapped more often than this [default: 0; in a rollback unlimited]
+    #[arg(long, value_name = "COUNT")]
+    max_traps: Option<u64>,
     /// Proceed although the new version removes methods, or changes their parameters or results
     #[arg(long)]
     allow_removed_methods: bool,
@@ -102,144 +110,80 @@ fn parse_hash_prefix(text: &str) -> Result<String> {
     Ok(text.to_ascii_lowercase())
 }
 
-impl Selector {
-    fn to_filter(&self) -> ComponentFilter {
-        let (labels, module_prefix) =
-            (self.labels.iter().cloned().collect(), self.from.clone().unwrap_or_default());
-        ComponentFilter { labels, module_prefix, ..ComponentFilter::default() }
+impl PlanOptions {
+    fn to_plan(&self) -> Result<RolloutPlan> {
+        Ok(RolloutPlan {
+            arguments: input::read_arguments(&self.arguments)?,
+            stages: match self.canary {
+                Some(0) => vec![Stage::ALL],
+                Some(count) => vec![Stage::Count(count), Stage::ALL],
+                None => self.stages.clone(),
+            },
+            soak_duration_ms: Duration::as_millis(&self.soak).try_into().unwrap_or(u64::MAX),
+            concurrency: self.concurrency,
+            max_failure_count: self.max_failures,
+            max_trap_count: self.max_traps,
+            manual_promotion: self.manual_promotion,
+            allow_removed_methods: self.allow_removed_methods,
+            ..RolloutPlan::default()
+        })
     }
-
-    fn format_conditions(&self) -> String {
-        let module = self.from.iter().map(|prefix| format!("module {prefix:.12}"));
-        format_list(module.chain(self.labels.iter().map(|(key, value)| format!("{key}={value}"))))
-    }
-}
-
-fn create_rollback_target(UpgradedTarget { target, state }: &UpgradedTarget) -> Target {
-    Target {
-        component: target.component,
-        previous_incarnation: state.incarnation,
-        previous_module: state.module,
-        module: target.previous_module,
-    }
-}
-
-/// What `start` and `rollback` each contribute to a plan.
-struct Selection {
-    description: String,
-    targets: Vec<Target>,
-    pending_search: Option<Box<PendingSearch>>,
-    arguments: Value<String>,
-    canary_count: u32,
 }
 
 pub fn run_start(arguments: StartArguments) -> Result<()> {
-    let StartArguments { module, selector, canary: canary_count, plan, common } = arguments;
-    let (wasm, manifest) = input::read_module(&module)?;
-    let arguments = input::read_arguments(&plan.arguments)?;
-    common.run_command(async |cluster| {
-        let (conditions, filter) = (selector.format_conditions(), selector.to_filter());
-        let shards =
-            cluster.connection.apply_timeout(cluster.operator.list_kernel_shards()).await?;
-        let page_timeout = PLANNING_TIMEOUT.min(Duration::from_secs(cluster.connection.timeout));
-        let result = cluster.search_shards(shards, &filter, page_timeout).await?;
-        ensure!(
-            !(result.summaries.is_empty() && result.silent_shards.is_empty()),
-            "no live component has {conditions}; see `vatwork list`"
-        );
-        let module = cluster.connection.apply_timeout(cluster.operator.upload_module(wasm)).await?;
-        let (targets, shards) = (result.list_targets(module), result.silent_shards);
-        let pending_search =
-            (!shards.is_empty()).then(|| PendingSearch { shards, filter, module }.into());
-        let description =
-            format!("{conditions} -> {} {}, module {module:.12}", manifest.name, manifest.version);
-        let selection = Selection { description, targets, pending_search, arguments, canary_count };
-        execute_plan(cluster, selection, &plan, &common.output).await
+    let StartArguments { module, selector, plan: options, common, .. } = &arguments;
+    let (wasm, manifest) = input::read_module(module)?;
+    let mut plan = RolloutPlan {
+        description: format!("{} {}", manifest.name, manifest.version),
+        from: selector.from.clone().unwrap_or_default(),
+        labels: input::collect_labels(&selector.labels)?,
+        tag: selector.tag.clone(),
+        max_error_increase: arguments.max_error_increase,
+        max_slowdown: arguments.max_slowdown,
+        rollback_on_halt: arguments.rollback_on_halt,
+        allow_irreversible: arguments.allow_irreversible,
+        ..options.to_plan()?
+    };
+    common.connection.run_without_timeout(async |operator| {
+        plan.module = Some(common.connection.apply_timeout(operator.upload_module(wasm)).await?);
+        execute_plan(operator, plan, options, common).await
     })
 }
 
 pub fn run_rollback(arguments: RollbackArguments) -> Result<()> {
-    let RollbackArguments { rollout: RolloutOptions { id, common }, canary: canary_count, plan } =
-        arguments;
-    let arguments = input::read_arguments(&plan.arguments)?;
-    common.run_command(async |cluster| {
-        let mut rollout = cluster.get_rollout(id).await?;
-        if !plan.dry_run && rollout.state != RolloutState::Completed {
-            rollout = cluster.apply_transition(&rollout, Transition::Abort).await?;
-        }
-        let targets = cluster.list_targets(id).await?;
-        if !plan.dry_run {
-            cluster.cancel_upgrades(&rollout, &targets).await?;
-        }
-        for component in cluster.find_unattributed_targets(&rollout, &targets).await? {
-            eprintln!(
-                "Skipped component={component}: its upgrade lacks the key of rollout {id}; to undo \
-                 it, run `vatwork rollback {component}`"
-            );
-        }
-        let upgraded_targets = cluster.find_upgraded_targets(&rollout, &targets).await?.targets;
-        let targets = upgraded_targets
-            .iter()
-            .filter(|upgraded| upgraded.is_current())
-            .map(create_rollback_target)
-            .collect();
-        let description = format!("rollback of rollout {id}");
-        let selection =
-            Selection { description, targets, pending_search: None, arguments, canary_count };
-        execute_plan(cluster, selection, &plan, &common.output).await
-    })
+    let RollbackArguments { rollout: RolloutOptions { id, common }, plan: options } = &arguments;
+    let plan = RolloutPlan { rollback_of: Some(*id), ..options.to_plan()? };
+    common
+        .connection
+        .run_without_timeout(async |operator| execute_plan(operator, plan, options, common).await)
 }
 
 async fn execute_plan(
-    cluster: Cluster<'_>,
-    Selection { description, targets, pending_search, arguments, canary_count }: Selection,
+    operator: &Operator,
+    plan: RolloutPlan,
     options: &PlanOptions,
-    output: &OutputOptions,
+    common: &CommonOptions,
 ) -> Result<()> {
-    let silent_shards =
-        pending_search.as_ref().map(|search| search.shards.clone()).unwrap_or_default();
-    if targets.is_empty() {
-        require_all_shards(&silent_shards)?;
-        return output.print_summary(&(), format_args!("Nothing to upgrade: {description}"));
-    }
-    let targets = interleave_shards(targets);
-    let plan = RolloutPlan {
-        description: truncate_text(description),
-        target_count: targets.len().try_into()?,
-        arguments,
-        allow_removed_methods: options.allow_removed_methods,
-        canary_count,
-        soak_duration_ms: Duration::as_millis(&options.soak).try_into().unwrap_or(u64::MAX),
-        concurrency: options.concurrency,
-        max_failure_count: options.max_failures,
-        max_trap_count: options.max_traps,
-    };
+    let CommonOptions { output, connection } = common;
     if options.dry_run {
-        report::print_preview(cluster, &plan, &targets, output).await?;
-        return require_all_shards(&silent_shards);
-    }
-    let id = cluster.create_rollout(plan, &targets, pending_search).await?;
-    eprintln!(
-        "Started rollout {id}; if this command ends early, run `vatwork rollout resume {id}`"
-    );
-    if !silent_shards.is_empty() {
-        eprintln!(
-            "It searches again before it completes: {}",
-            describe_silent_shards(&silent_shards)
+        let limit = plan.get_failure_limit().unwrap_or(0);
+        let preview = connection.apply_timeout(operator.preview_rollout(plan)).await?;
+        report::print_preview(&preview, output)?;
+        let (count, silent_shards) = (preview.failure_count, &preview.silent_shards);
+        ensure!(
+            count <= limit,
+            "the rollout would fail: failure_count={count} exceeds limit={limit}"
         );
+        ensure!(silent_shards.is_empty(), "{}", report::describe_silent_shards(silent_shards));
+        return Ok(());
     }
-    finish_rollout(cluster, Driver::load(cluster, id).await?, output).await
-}
-
-/// Orders targets round-robin by shard, which spreads the canaries and each batch over the cluster.
-fn interleave_shards(targets: Vec<Target>) -> Vec<Target> {
-    let mut counts_by_shard = HashMap::<_, usize>::new();
-    let mut ranked_targets = Vec::new();
-    for target in targets {
-        let rank = counts_by_shard.entry(target.component.shard).or_default();
-        ranked_targets.push((*rank, target));
-        *rank += 1;
+    let rollout = connection.apply_timeout(operator.start_rollout(plan)).await?;
+    let id = rollout.id;
+    eprintln!(
+        "Started rollout {id}; it continues if this command ends: see `vatwork rollout watch {id}`"
+    );
+    match options.detach {
+        true => connection.apply_timeout(report::print_status(operator, &rollout, output)).await,
+        false => watch_rollout(operator, id, common).await,
     }
-    ranked_targets.sort_by_key(|&(rank, _)| rank);
-    ranked_targets.into_iter().map(|(_, target)| target).collect()
 }

@@ -2,32 +2,27 @@
 
 use std::{collections::BTreeSet, fmt::Display};
 
-use anyhow::{Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
-use serde::Serialize;
+use anyhow::Result;
 use serde_json::json;
-use vatwork_abi::services::UpgradeReport;
+use vatwork_client::Operator;
 use vatwork_types::{
-    ComponentId, RolloutId,
-    rollout::{Rollout, RolloutPlan, RolloutState, Target, TargetOutcome},
+    ComponentId, ShardId,
+    rollout::{MethodComparison, Rollout, RolloutPreview, RolloutState, TargetOutcome, Verdict},
 };
 
-use super::{
-    cluster::Cluster,
-    driver::{create_progress_bar, upgrade_target},
-};
-use crate::output::{OutputOptions, Text, format_time};
+use crate::output::{OutputOptions, Text, format_list, format_time};
 
 const MAX_LISTED_COMPONENT_COUNT: usize = 20;
 
-pub fn get_state_name(state: &RolloutState) -> &'static str {
-    match state {
-        RolloutState::Planning => "planning",
-        RolloutState::Running => "running",
-        RolloutState::Soaking => "soaking",
-        RolloutState::Halted { .. } => "halted",
-        RolloutState::Completed => "completed",
-        RolloutState::Aborted => "aborted",
+pub fn describe_silent_shards(shards: &BTreeSet<ShardId>) -> String {
+    format!("shards=[{}] did not answer; see `vatwork cluster status`", format_list(shards))
+}
+
+pub fn describe_state(rollout: &Rollout) -> String {
+    match (&rollout.state, rollout.observation.soak_remaining_ms) {
+        (RolloutState::Soaking, 0) => "soaking until the canaries are conclusive".to_owned(),
+        (RolloutState::Soaking, time_ms) => format!("soaking, {} s left", time_ms.div_ceil(1000)),
+        (state, _) => state.get_name().to_owned(),
     }
 }
 
@@ -38,8 +33,8 @@ pub fn print_rollouts(rollouts: &[Rollout], output: &OutputOptions) -> Result<()
             text.add_row(&[
                 id,
                 &format_time(*creation_unix_time_us),
-                &get_state_name(state),
-                &format_args!("{}/{}", progress.upgraded_count, plan.target_count),
+                &state.get_name(),
+                &format_args!("{}/{}", progress.upgraded_count, progress.target_count),
                 &progress.failed_count,
                 &plan.description,
             ]);
@@ -48,100 +43,114 @@ pub fn print_rollouts(rollouts: &[Rollout], output: &OutputOptions) -> Result<()
 }
 
 pub async fn print_status(
-    cluster: Cluster<'_>,
-    id: RolloutId,
+    operator: &Operator,
+    rollout: &Rollout,
     output: &OutputOptions,
 ) -> Result<()> {
-    let (rollout, targets) = tokio::try_join!(cluster.get_rollout(id), cluster.list_targets(id))?;
-    let Rollout { plan, state, progress, .. } = &rollout;
+    let Rollout { id, plan, state, progress, .. } = rollout;
+    let targets = operator.list_rollout_targets(*id).await?;
     output.print_report(&json!({"rollout": rollout, "targets": targets}), |text| {
-        text.add_line(format_args!("Rollout {id} {}: {}", get_state_name(state), plan.description));
-        if let RolloutState::Halted { reason } = state {
+        text.add_line(format_args!("Rollout {id} {}: {}", state.get_name(), plan.description));
+        if let (Some(reason), false) =
+            (&rollout.halt_reason, state.is_active() || *state == RolloutState::Completed)
+        {
             text.add_row(&[&"  Reason:", reason]);
         }
-        let RolloutPlan { target_count, .. } = plan;
-        let upgraded = format!("{} of {target_count}", progress.upgraded_count);
+        if let Some(rollback) = rollout.rollback {
+            text.add_row(&[&"  Rollback:", &format_args!("rollout {rollback}")]);
+        }
+        let stages = plan.get_stages();
+        if let (2.., Some(stage)) = (stages.len(), stages.get(progress.stage_index as usize)) {
+            let (stages, state) = (format_list(stages), describe_state(rollout));
+            text.add_row(&[&"  Stage:", &format_args!("{stage} of [{stages}], {state}")]);
+        }
+        let upgraded = format!("{} of {}", progress.upgraded_count, progress.target_count);
         text.add_row(&[&"  Upgraded:", &upgraded]);
         text.add_row(&[&"  Failed:", &progress.failed_count]);
         text.add_row(&[&"  Skipped:", &progress.skipped_count]);
-        text.add_row(&[&"  Pending:", &(target_count - rollout.get_next_index())]);
-        if let Some(search) = &rollout.pending_search {
+        text.add_row(&[&"  Pending:", &progress.get_pending_count()]);
+        if let (Some(tag), Some(tag_move)) = (&plan.tag, rollout.tag_move) {
             text.add_row(&[
-                &"  Not searched:",
-                &super::search::describe_silent_shards(&search.shards),
+                &"  Tag:",
+                &format_args!("{tag} moved to module {:.12}", tag_move.module),
             ]);
         }
-        let causes = targets.iter().filter_map(|status| {
+        let awaited_shards = rollout.list_awaited_shards();
+        if !awaited_shards.is_empty() && state.is_active() && *state != RolloutState::Planning {
+            text.add_row(&[&"  Waiting:", &describe_silent_shards(&awaited_shards)]);
+        }
+        describe_methods(text, &rollout.observation.methods);
+        let causes = Vec::from_iter(targets.iter().filter_map(|status| {
             let cause = match status.outcome.as_ref()? {
-                TargetOutcome::Upgraded => return None,
+                TargetOutcome::Upgraded | TargetOutcome::Requested => return None,
                 TargetOutcome::Failed { cause } => cause.clone(),
                 TargetOutcome::Skipped { cause } => format!("skipped: {cause}"),
             };
             Some((status.target.component, cause))
-        });
-        describe_causes(text, &causes.collect::<Vec<_>>());
+        }));
+        let header = if plan.is_rollback() { "NOT RESTORED" } else { "NOT UPGRADED" };
+        describe_causes(text, header, &causes, causes.len());
     })
 }
 
-/// The dry run of one target: exactly one of `upgrade` and `failure` is present.
-#[derive(Serialize)]
-struct TargetPreview {
-    component: ComponentId,
-    upgrade: Option<UpgradeReport>,
-    failure: Option<String>,
+fn describe_methods(text: &mut Text, methods: &[MethodComparison]) {
+    if !methods.is_empty() {
+        text.add_header(&[
+            "METHOD",
+            "DELIVERIES",
+            "FAILED",
+            "EXPECTED",
+            "CPU",
+            "EXPECTED",
+            "VERDICT",
+        ]);
+    }
+    let format_cpu_time = |time_ns: u64| format!("{:.1} µs", time_ns as f64 / 1000.0);
+    for comparison in methods {
+        let MethodComparison { method, delivery_count, failure_count, verdict, .. } = comparison;
+        let expected =
+            |text: String| if *verdict == Verdict::NoBaseline { "-".to_owned() } else { text };
+        text.add_row(&[
+            method,
+            delivery_count,
+            &format_args!("{:.1}%", 100.0 * *failure_count as f64 / *delivery_count.max(&1) as f64),
+            &expected(format!("{:.1}%", f64::from(comparison.expected_failure_ppm) / 10_000.0)),
+            &format_cpu_time(comparison.cpu_ns),
+            &expected(format_cpu_time(comparison.expected_cpu_ns)),
+            &verdict.get_name(),
+        ]);
+    }
 }
 
-/// Runs every upgrade as a dry run. Fails if the rollout would halt.
-pub async fn print_preview(
-    cluster: Cluster<'_>,
-    plan: &RolloutPlan,
-    targets: &[Target],
-    output: &OutputOptions,
-) -> Result<()> {
-    let progress_bar = create_progress_bar(targets.len()).with_message("dry run");
-    let previews = stream::iter(targets).map(async |&target| {
-        let result = upgrade_target(cluster, plan, target, None).await?;
-        progress_bar.inc(1);
-        let failure = result.as_ref().err().map(ToString::to_string);
-        anyhow::Ok(TargetPreview { component: target.component, upgrade: result.ok(), failure })
-    });
-    let previews: Vec<_> = previews.buffered(plan.concurrency as usize).try_collect().await?;
-    drop(progress_bar);
-    let failures: Vec<_> = previews
-        .iter()
-        .filter_map(|preview| Some((preview.component, preview.failure.as_ref()?)))
-        .collect();
-    output.print_report(&previews, |text| {
-        let upgrades = previews.iter().filter_map(|preview| preview.upgrade.as_ref());
-        text.add_line(format_args!("Dry run: {}", plan.description));
-        describe_upgrades(text, &upgrades.collect::<Vec<_>>(), targets.len());
-        describe_causes(text, &failures);
-    })?;
-    let (count, limit) = (failures.len(), plan.max_failure_count as usize);
-    ensure!(count <= limit, "the rollout would halt: failure_count={count} exceeds limit={limit}");
-    Ok(())
+pub fn print_preview(preview: &RolloutPreview, output: &OutputOptions) -> Result<()> {
+    output.print_report(preview, |text| {
+        let RolloutPreview { upgradable_count, target_count, .. } = preview;
+        text.add_line("Dry run");
+        text.add_row(&[&"  Would upgrade:", &format_args!("{upgradable_count} of {target_count}")]);
+        text.add_row(&[&"  Promises rejected:", &preview.rejected_promise_count]);
+        text.add_row(&[&"  Objects abandoned:", &preview.abandoned_object_count]);
+        preview.changes.iter().for_each(|change| text.add_line(format_args!("  Change: {change}")));
+        preview
+            .warnings
+            .iter()
+            .for_each(|warning| text.add_line(format_args!("  Warning: {warning}")));
+        describe_causes(text, "NOT UPGRADED", &preview.failures, preview.failure_count as usize);
+    })
 }
 
-fn describe_upgrades(text: &mut Text, upgrades: &[&UpgradeReport], target_count: usize) {
-    let promise_count: u64 = upgrades.iter().map(|upgrade| upgrade.rejected_promise_count).sum();
-    let object_count: u64 = upgrades.iter().map(|upgrade| upgrade.abandoned_object_count).sum();
-    text.add_row(&[&"  Would upgrade:", &format_args!("{} of {target_count}", upgrades.len())]);
-    text.add_row(&[&"  Promises rejected:", &promise_count]);
-    text.add_row(&[&"  Objects abandoned:", &object_count]);
-    let changes: BTreeSet<_> = upgrades.iter().flat_map(|upgrade| &upgrade.changes).collect();
-    changes.iter().for_each(|change| text.add_line(format_args!("  Change: {change}")));
-    let warnings: BTreeSet<_> = upgrades.iter().flat_map(|upgrade| &upgrade.warnings).collect();
-    warnings.iter().for_each(|warning| text.add_line(format_args!("  Warning: {warning}")));
-}
-
-fn describe_causes(text: &mut Text, causes: &[(ComponentId, impl Display)]) {
+fn describe_causes(
+    text: &mut Text,
+    header: &str,
+    causes: &[(ComponentId, impl Display)],
+    total_count: usize,
+) {
     if !causes.is_empty() {
-        text.add_header(&["NOT UPGRADED", "CAUSE"]);
+        text.add_header(&[header, "CAUSE"]);
     }
     for (component, cause) in causes.iter().take(MAX_LISTED_COMPONENT_COUNT) {
         text.add_row(&[component, cause]);
     }
-    if let omitted_count @ 1.. = causes.len().saturating_sub(MAX_LISTED_COMPONENT_COUNT) {
-        text.add_line(format_args!("and {omitted_count} more; --json lists all"));
+    if let omitted_count @ 1.. = total_count.saturating_sub(MAX_LISTED_COMPONENT_COUNT) {
+        text.add_line(format_args!("and {omitted_count} more; see --json"));
     }
 }

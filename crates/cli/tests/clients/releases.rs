@@ -1,0 +1,201 @@
+//! Rollouts that judge a new version by its traffic, and module tags.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+use vatwork_client::{
+    Operator,
+    types::{
+        RolloutId,
+        rollout::{RolloutPlan, RolloutState},
+    },
+};
+
+use crate::{
+    http::HttpClient,
+    rollouts::{count_incarnations, start_cluster},
+    support::{TestCluster, assert_contains, wait_until},
+};
+
+const START: &str = "rollout start test_account_v2.wasm --label tier=a --soak 2s";
+
+/// Calls `debit` of every account until it is dropped. One call in 10 gets an error from every version.
+struct Traffic {
+    _runtime: tokio::runtime::Runtime,
+}
+
+impl Traffic {
+    /// Returns once each account has had 30 calls.
+    fn start(cluster: &TestCluster) -> Self {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .unwrap();
+        let roots = runtime.block_on(async {
+            let operator = Operator::new(&cluster.connect().await);
+            let summaries = operator.find_components(&Default::default()).await.unwrap();
+            join_all(
+                summaries.iter().map(|summary| operator.get_pool().get_root(summary.component)),
+            )
+            .await
+        });
+        let call_accounts = async move |amount: u64| {
+            let calls = roots.iter().map(|root| {
+                root.as_ref().unwrap().call::<u64>("debit", &json!({"amount": amount}))
+            });
+            join_all(Vec::from_iter(calls).into_iter().map(IntoFuture::into_future)).await;
+        };
+        (1..=30).for_each(|amount| runtime.block_on(call_accounts(amount)));
+        runtime.spawn(async move {
+            for amount in 1.. {
+                call_accounts(amount).await;
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            }
+        });
+        Self { _runtime: runtime }
+    }
+}
+
+/// The number of live components of each version, for versions 1 to 3.
+fn count_versions(cluster: &TestCluster) -> [usize; 3] {
+    let summaries = cluster.run_json("list");
+    [1, 2, 3].map(|version| {
+        let module = cluster.run(&format!("upload test_account_v{version}.wasm"));
+        summaries.as_array().unwrap().iter().filter(|summary| summary["module"] == module).count()
+    })
+}
+
+#[test]
+fn failing_and_slow_versions_stop_at_their_canary_and_a_good_one_with_errors_passes() {
+    let cluster = start_cluster(1, "test_account_v1", 40);
+    let _traffic = Traffic::start(&cluster);
+    // However slow the machine is, these halt before the soak ends.
+    let start = "rollout start test_account_v2.wasm --label tier=a --soak 1h";
+    cluster.assert_failure(
+        &format!(r#"{start} {{"defect":"failing"}}"#),
+        "method=Account.debit fails more often",
+    );
+    assert_eq!(count_versions(&cluster), [39, 1, 0]);
+    assert_contains(&cluster.run("rollout status 1"), "more failures");
+    assert_contains(&cluster.run("rollout rollback 1"), "1 of 1");
+
+    let slow_start = format!(r#"{start} {{"defect":"slow"}} --rollback-on-halt"#);
+    cluster.assert_failure(&slow_start, "method=Account.debit takes");
+    assert_contains(&cluster.run("rollout status 4"), "Rollout 4 completed: rollback of rollout 3");
+    assert_eq!(count_versions(&cluster), [40, 0, 0]);
+
+    let status = cluster.run_json(START);
+    assert_eq!(count_versions(&cluster), [0, 40, 0]);
+    let debit = &status["rollout"]["observation"]["methods"][0];
+    assert!(debit["verdict"] == "passed" && debit["failure_count"].as_u64() > Some(0), "{debit}");
+    let (_, metrics) = HttpClient::new(&cluster, 1).send_request("GET", "../metrics", &[]);
+    assert_contains(&metrics, r#"package="test-account-v2",method="Account.debit"}"#);
+}
+
+#[test]
+fn sole_component_is_compared_with_its_earlier_figures_until_the_halt_is_forced() {
+    let cluster = start_cluster(1, "test_account_v1", 1);
+    let _traffic = Traffic::start(&cluster);
+    let start = r#"rollout start test_account_v2.wasm {"defect":"slow"} --label tier=a --soak 5s"#;
+    cluster.assert_failure(start, "times the old version's CPU time");
+    assert_contains(&cluster.run("rollout resume 1 --force"), "Rollout 1 completed");
+}
+
+#[test]
+fn irreversible_release_needs_its_flag_and_its_rollback_restores_all_that_it_can() {
+    let cluster = start_cluster(1, "test_account_v2", 40);
+    let start = "rollout start test_account_v3.wasm --label tier=a --soak 0s";
+    cluster.assert_failure(start, "--allow-irreversible");
+    cluster.assert_failure(&format!("{start} --dry-run"), "failure_count=40");
+    assert_eq!(count_incarnations(&cluster), [(1, 40)]);
+
+    let status = cluster.run_json(&format!("{start} --allow-irreversible"));
+    let frozen =
+        [0, 5, 21].map(|index| status["targets"][index]["target"]["component"].as_str().unwrap());
+    frozen.iter().for_each(|component| _ = cluster.run(&format!("call {component} freeze")));
+    cluster.run(&format!(
+        "upgrade {} test_account_v3.wasm",
+        status["targets"][1]["target"]["component"].as_str().unwrap()
+    ));
+    let output = cluster.execute("rollout rollback 2");
+    let report = String::from_utf8_lossy(&output.stdout);
+    frozen.iter().for_each(|component| assert_contains(&report, component));
+    assert_contains(&report, "skipped: another request has upgraded it");
+    assert_eq!((output.status.code(), count_versions(&cluster)), (Some(1), [0, 36, 4]));
+}
+
+#[test]
+fn each_stage_awaits_its_promotion_over_http() {
+    let cluster = start_cluster(1, "test_account_v1", 20);
+    let http = HttpClient::new(&cluster, 1);
+    let path = cluster.create_command("").get_current_dir().unwrap().join("test_account_v2.wasm");
+    let (_, upload) =
+        http.send_request("POST", "modules", &["--data-binary", &format!("@{}", path.display())]);
+    let module = &serde_json::from_str::<Value>(&upload).unwrap()["module"];
+    let plan = json!({
+        "module": module, "labels": {"tier": "a"}, "arguments": {"defect": null},
+        "stages": ["2", "50%", "100%"], "soak_duration_ms": 0, "manual_promotion": true,
+    });
+    assert_eq!(http.post_json("rollouts/dry-run", plan.clone(), 200)["upgradable_count"], 20);
+    http.post_json("rollouts", json!({"module": module, "label": "tier=a"}), 400);
+    assert_eq!(http.post_json("rollouts", plan, 200)["id"], 1);
+    for upgraded_count in [2, 10] {
+        assert_contains(&cluster.run("rollout watch 1"), "Rollout 1 awaiting promotion");
+        assert_eq!(count_versions(&cluster)[1], upgraded_count);
+        http.post_json("rollouts/1/promote", json!({}), 200);
+    }
+    wait_until(|| http.send_request("GET", "rollouts/1", &[]).1.contains(r#""state":"completed""#));
+    http.post_json("rollouts/1/abort", json!({}), 409);
+    assert_eq!(http.post_json("rollouts", json!({"rollback_of": 1}), 200)["id"], 2);
+    assert_contains(&cluster.run("rollout watch 2"), "20 of 20");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn spawns_and_deployments_follow_a_tag_through_a_release_and_its_rollback() {
+    let cluster = TestCluster::start(3);
+    cluster.assert_failure("deploy bank tag:account", "does not exist");
+    cluster.run("tag set account test_account_v1.wasm");
+    cluster.run("deploy bank tag:account --label tier=a");
+    let open_account =
+        r#"call bank open_account {"spawner":{"$ref":"spawner"},"module":"tag:account"}"#;
+    cluster.assert_failure(&open_account.replace("tag:account", "tag:typo"), "unknown_module");
+    cluster.run("rollout start test_account_v2.wasm --tag account --soak 0s --manual-promotion");
+    cluster.run(open_account);
+    assert_eq!(count_versions(&cluster), [1, 1, 0]);
+
+    // The account that was opened during the rollout is upgraded too.
+    assert_contains(&cluster.run("rollout promote 1"), "2 of 2");
+    (0..3).for_each(|_| _ = cluster.run(open_account));
+    cluster.run("deploy other tag:account");
+    assert_eq!(count_versions(&cluster), [0, 6, 0]);
+
+    let operator = Operator::new(&cluster.connect().await);
+    let plan = RolloutPlan { rollback_of: Some(RolloutId(1)), ..RolloutPlan::default() };
+    let id = operator.start_rollout(plan).await.unwrap().id;
+    assert_eq!(operator.wait_for_rollout(id).await.unwrap().state, RolloutState::Completed);
+    cluster.run(open_account);
+    assert_eq!(count_versions(&cluster), [7, 0, 0]);
+    let expected = BTreeMap::from([(
+        "account".to_owned(),
+        cluster.run("upload test_account_v1.wasm").parse().unwrap(),
+    )]);
+    assert_eq!(operator.list_module_tags().await.unwrap(), expected);
+}
+
+#[test]
+fn restored_backup_has_the_tags_and_does_not_continue_a_rollout() {
+    let cluster = start_cluster(1, "test_account_v1", 3);
+    cluster.run("tag set account test_account_v1.wasm");
+    cluster.run("rollout start test_account_v2.wasm --tag account --soak 0s --manual-promotion");
+    let archive = cluster.get_path("archive.vwb");
+    cluster.run(&format!("backup {archive}"));
+
+    let restored = TestCluster::start(1);
+    restored.run(&format!("restore {archive}"));
+    assert_eq!(restored.run("tag list"), cluster.run("tag list"));
+    restored.assert_failure("rollout watch 1", "rollout=1 is interrupted");
+    assert_contains(&restored.run("rollout resume 1"), "awaiting promotion");
+    assert_contains(&restored.run("rollout promote 1"), "3 of 3");
+}

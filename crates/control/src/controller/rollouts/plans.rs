@@ -1,0 +1,241 @@
+//! Checks plans, and creates their rollouts.
+
+use vatwork_types::{
+    RolloutId, ShardId,
+    abi::{ModuleHash, limits::MAX_IDENTIFIER_BYTES},
+    cluster_map::Grant,
+    request::RequestError,
+    rollout::{
+        MAX_BATCH_SIZE, MAX_ROLLOUT_ARGUMENT_BYTES, MAX_ROLLOUT_TEXT_BYTES, Rollout,
+        RolloutCommand, RolloutPlan, RolloutState, Stage, TagMove, truncate_text,
+    },
+};
+
+use crate::{
+    controller::{Controller, RequestContext, check_length},
+    schema::Table,
+};
+
+const MIN_HASH_PREFIX_LENGTH: usize = 8;
+const MAX_LABEL_COUNT: usize = 64;
+const MAX_STAGE_COUNT: usize = 16;
+/// Bounds the work of the leader's node. It refuses no rollback.
+const MAX_ACTIVE_ROLLOUT_COUNT: usize = 32;
+
+impl Controller {
+    pub(super) fn start_rollout(
+        &mut self,
+        context: RequestContext,
+        key: &str,
+        plan: RolloutPlan,
+    ) -> Result<Rollout, RequestError> {
+        check_length("key", key, MAX_IDENTIFIER_BYTES)?;
+        let plan = self.complete_plan(context, plan)?;
+        if let Some(id) = Table::RolloutKeys.get_row(&self.state, key.as_bytes()) {
+            let rollout = self.get_rollout(id)?;
+            // `from` and `description` depend on the module that the tag has at present.
+            let RolloutPlan { from, description, .. } = rollout.plan.clone();
+            if rollout.plan != (RolloutPlan { from, description, ..plan }) {
+                let message =
+                    format!("key={key:?} has started rollout={id}, which has another plan");
+                return Err(RequestError::Conflict { message });
+            }
+            return Ok(rollout);
+        }
+        let rollout = match self.find_active_rollout(&plan)? {
+            Some(rollout) => rollout,
+            None => {
+                if let Some(source) = plan.rollback_of {
+                    let mut source = self.get_rollout(source)?;
+                    let rollback = self.create_rollback(context, &mut source, plan)?;
+                    self.put_rollout(&source);
+                    rollback
+                } else {
+                    self.create_rollout(context, plan)
+                }
+            }
+        };
+        self.put_rollout(&rollout);
+        Table::RolloutKeys.put_row(&mut self.state, key.as_bytes(), &rollout.id);
+        Ok(rollout)
+    }
+
+    /// A second rollout of the same change would double the size of each stage.
+    fn find_active_rollout(&self, plan: &RolloutPlan) -> Result<Option<Rollout>, RequestError> {
+        for &id in &self.map.active_rollouts {
+            let rollout = self.get_rollout(id)?;
+            let other = &rollout.plan;
+            if other == plan {
+                return Ok(Some(rollout));
+            }
+            let is_same_change = (other.module, other.rollback_of, other.to_filter())
+                == (plan.module, plan.rollback_of, plan.to_filter());
+            let moves_same_tag = !plan.is_rollback() && plan.tag.is_some() && plan.tag == other.tag;
+            if is_same_change || moves_same_tag {
+                let message = format!(
+                    "rollout={id} is active for {}; wait for it, or abort it",
+                    other.description
+                );
+                return Err(RequestError::Conflict { message });
+            }
+        }
+        if !plan.is_rollback() && self.map.active_rollouts.len() >= MAX_ACTIVE_ROLLOUT_COUNT {
+            let message = format!("active_rollout_count={MAX_ACTIVE_ROLLOUT_COUNT} is the limit");
+            return Err(RequestError::Conflict { message });
+        }
+        Ok(None)
+    }
+
+    fn create_rollout(&mut self, context: RequestContext, plan: RolloutPlan) -> Rollout {
+        let id = RolloutId(Table::LastRollout.get_row(&self.state, &[]).unwrap_or(0_u64) + 1);
+        Table::LastRollout.put_row(&mut self.state, &[], &id);
+        let action = format!("create rollout={id} description={:?}", plan.description);
+        self.append_audit_record(context, action);
+        let mut rollout = Rollout::new(id, context.now.unix_us, plan);
+        rollout.starter = Some(context.principal.token);
+        rollout.unsearched_shards.extend(self.map.shards.keys());
+        rollout.unsearched_shards.remove(&ShardId::CONTROL);
+        rollout
+    }
+
+    /// Aborts `source` and moves its tag back. The caller stores both rollouts.
+    pub(super) fn create_rollback(
+        &mut self,
+        context: RequestContext,
+        source: &mut Rollout,
+        plan: RolloutPlan,
+    ) -> Result<Rollout, RequestError> {
+        if source.state != RolloutState::Completed {
+            self.apply_command(context, source, RolloutCommand::Abort)?;
+        }
+        let mut rollback = self.create_rollout(context, plan);
+        source.rollback = Some(rollback.id);
+        if let (Some(tag), Some(TagMove { previous_module, module })) =
+            (&source.plan.tag, source.tag_move)
+            && self.map.module_tags.get(tag) == Some(&module)
+        {
+            self.store_module_tag(context, tag, Some(previous_module));
+            rollback.tag_move = Some(TagMove { previous_module: module, module: previous_module });
+        }
+        Ok(rollback)
+    }
+
+    /// Checks `plan` and the caller's authority for it, and adds what it inherits.
+    pub(super) fn complete_plan(
+        &self,
+        context: RequestContext,
+        mut plan: RolloutPlan,
+    ) -> Result<RolloutPlan, RequestError> {
+        check_selector(&plan)?;
+        check_options(&plan)?;
+        plan.from.make_ascii_lowercase();
+        if let Some(source) = plan.rollback_of {
+            let source = self.get_rollout(source)?;
+            inherit_from_source(&mut plan, &source);
+        }
+        self.check_plan_scope(context, &plan)?;
+        if let Some(module) = plan.module {
+            self.check_module_exists(module)?;
+            if let Some(tag) = &plan.tag {
+                let tagged_module = self.get_tagged_module(tag)?;
+                if plan.from.is_empty() && plan.labels.is_empty() {
+                    plan.from = tagged_module.to_string();
+                }
+            }
+            let version = if plan.description.is_empty() { "" } else { ", " };
+            let (selector, description) = (plan.describe_selector(), &plan.description);
+            plan.description =
+                truncate_text(format!("{selector} -> {description}{version}module {module:.12}"));
+        }
+        Ok(plan)
+    }
+
+    /// The driver has an operator's authority, so this is the only check of a release token's scope.
+    pub(super) fn check_plan_scope(
+        &self,
+        context: RequestContext,
+        plan: &RolloutPlan,
+    ) -> Result<(), RequestError> {
+        let token = context.principal.token;
+        match self.map.tokens.get(&token).map(|record| &record.grant) {
+            Some(Grant::Release(scope)) => scope.check_rollout(
+                &plan.to_filter().labels,
+                plan.tag.as_deref(),
+                !plan.arguments.slots.is_empty(),
+            ),
+            Some(_) => Ok(()),
+            None => {
+                Err(RequestError::PermissionDenied { message: format!("token={token} is revoked") })
+            }
+        }
+    }
+
+    fn get_tagged_module(&self, tag: &str) -> Result<ModuleHash, RequestError> {
+        self.map.module_tags.get(tag).copied().ok_or_else(|| RequestError::NotFound {
+            message: format!("tag={tag:.64?} does not exist; create it with `vatwork tag set`"),
+        })
+    }
+}
+
+/// Makes `plan` a rollback of `source`.
+pub(super) fn inherit_from_source(plan: &mut RolloutPlan, source: &Rollout) {
+    plan.rollback_of = Some(source.id);
+    plan.description = format!("rollback of rollout {}", source.id);
+    (plan.labels, plan.tag) = (source.plan.labels.clone(), source.plan.tag.clone());
+}
+
+fn check_selector(plan: &RolloutPlan) -> Result<(), RequestError> {
+    let RolloutPlan { from, labels, tag, .. } = plan;
+    let has_selector = !from.is_empty() || !labels.is_empty() || tag.is_some();
+    let is_hash_prefix = (MIN_HASH_PREFIX_LENGTH..=64).contains(&from.len())
+        && from.bytes().all(|byte| byte.is_ascii_hexdigit());
+    let label_bytes = labels.iter().map(|(key, value)| key.len().max(value.len())).max();
+    let message = if plan.module.is_some() == plan.is_rollback() {
+        "a plan needs exactly one of module and rollback_of".to_owned()
+    } else if plan.is_rollback() == has_selector {
+        "a release needs from, labels or tag, and a rollback takes none of them".to_owned()
+    } else if !from.is_empty() && !is_hash_prefix {
+        format!("from={from:.64?}, expected {MIN_HASH_PREFIX_LENGTH} to 64 digits of a module hash")
+    } else if labels.len() > MAX_LABEL_COUNT || label_bytes > Some(MAX_IDENTIFIER_BYTES) {
+        format!("expected at most {MAX_LABEL_COUNT} labels of {MAX_IDENTIFIER_BYTES} bytes")
+    } else {
+        return Ok(());
+    };
+    Err(RequestError::Invalid { message })
+}
+
+fn check_options(plan: &RolloutPlan) -> Result<(), RequestError> {
+    let (arguments, stages, concurrency) =
+        (&plan.arguments, plan.get_stages(), plan.get_concurrency());
+    let argument_bytes =
+        arguments.body.len() + arguments.slots.iter().map(|slot| slot.len() + 1).sum::<usize>();
+    let is_rising = |first: &Stage, second: &Stage| match (first, second) {
+        (Stage::Count(first), Stage::Count(second)) => first < second,
+        (Stage::Percent(first), Stage::Percent(second)) => first < second,
+        _ => *first != Stage::ALL,
+    };
+    let message = if plan.description.len() > MAX_ROLLOUT_TEXT_BYTES {
+        let length = plan.description.len();
+        format!("description has length={length} bytes, expected at most {MAX_ROLLOUT_TEXT_BYTES}")
+    } else if argument_bytes > MAX_ROLLOUT_ARGUMENT_BYTES {
+        format!("argument_bytes={argument_bytes} exceeds limit={MAX_ROLLOUT_ARGUMENT_BYTES}")
+    } else if !(1..=MAX_BATCH_SIZE).contains(&concurrency) {
+        format!("concurrency={concurrency}, expected 1 to {MAX_BATCH_SIZE}")
+    } else if stages.len() > MAX_STAGE_COUNT {
+        format!("stage_count={} exceeds limit={MAX_STAGE_COUNT}", stages.len())
+    } else if stages.last() != Some(&Stage::ALL) || !stages.is_sorted_by(is_rising) {
+        "stages must rise and end with 100%, as in 1%,10%,100%".to_owned()
+    } else if plan.manual_promotion && stages.len() == 1 {
+        "manual_promotion needs a stage before 100%".to_owned()
+    } else if plan.max_slowdown < 2 || plan.max_error_increase > 100 {
+        format!(
+            "max_slowdown={} and max_error_increase={}, expected at least 2 and at most 100",
+            plan.max_slowdown, plan.max_error_increase
+        )
+    } else if plan.is_rollback() && plan.rollback_on_halt {
+        "a rollback cannot have rollback_on_halt".to_owned()
+    } else {
+        return Ok(());
+    };
+    Err(RequestError::Invalid { message })
+}

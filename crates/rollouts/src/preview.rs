@@ -1,0 +1,58 @@
+//! The dry run of a rollout.
+
+use futures::{StreamExt, stream};
+use vatwork_client::{Operator, Result};
+use vatwork_types::{
+    RolloutId,
+    request::RequestError,
+    rollout::{MAX_BATCH_SIZE, Rollout, RolloutPlan, RolloutPreview, Target, truncate_text},
+};
+
+use crate::{search::Search, shards::Shards, upgrade::Upgrader};
+
+const MAX_SENTENCE_COUNT: usize = 256;
+
+/// `plan` is the result of `RolloutRequest::CheckPlan`.
+pub async fn preview_rollout(operator: &Operator, plan: RolloutPlan) -> Result<RolloutPreview> {
+    let (shards, upgrader) = (Shards::new(operator), &Upgrader::new(operator, &plan));
+    let concurrency = plan.concurrency.unwrap_or(MAX_BATCH_SIZE);
+    let rollout = Rollout::new(RolloutId::default(), 0, plan);
+    let scope = shards.load_cluster_map().await?.shards.into_keys().collect();
+    let search = Search { shards: &shards, rollout: &rollout, scope, is_dry_run: true };
+    let result = search.find_targets(&[]).await?;
+    if let Some(message) = result.describe_empty_selection(&rollout.plan) {
+        return Err(RequestError::NotFound { message }.into());
+    }
+    let targets = result.targets.iter().filter(|status| status.is_pending());
+    let targets: Vec<Target> = targets.map(|status| status.target).collect();
+    let mut preview = RolloutPreview {
+        target_count: targets.len() as u32,
+        silent_shards: result.silent_shards,
+        ..RolloutPreview::default()
+    };
+    let mut results = stream::iter(targets)
+        .map(|target| async move { (target.component, upgrader.preview_target(target).await) })
+        .buffered(concurrency as usize);
+    while let Some((component, result)) = results.next().await {
+        match result? {
+            Ok(report) => {
+                preview.upgradable_count += 1;
+                preview.rejected_promise_count += report.rejected_promise_count;
+                preview.abandoned_object_count += report.abandoned_object_count;
+                for (all, sentences) in [
+                    (&mut preview.changes, report.changes),
+                    (&mut preview.warnings, report.warnings),
+                ] {
+                    let free_count = MAX_SENTENCE_COUNT.saturating_sub(all.len());
+                    all.extend(sentences.into_iter().take(free_count));
+                }
+            }
+            Err(error) => {
+                preview.failure_count += 1;
+                preview.failures.push((component, truncate_text(error.to_string())));
+                preview.failures.truncate(MAX_BATCH_SIZE as usize);
+            }
+        }
+    }
+    Ok(preview)
+}
