@@ -142,6 +142,7 @@ impl Kernel {
     ) -> Result<Vec<Lookup<T>>, RequestError> {
         check_limit("component_count", arguments.len(), MAX_TARGET_QUERY_LENGTH)
             .map_err(|message| RequestError::Invalid { message })?;
+        arguments.iter().try_for_each(|(component, _)| self.check_image_complete(*component))?;
         let look_up = |(component, argument)| match self.find_remote_host(component) {
             Some(host) => Lookup::Moved(host),
             None => find(self, component, argument).map_or(Lookup::Absent, Lookup::Found),

@@ -211,7 +211,7 @@ impl Kernel {
                 break;
             };
             range.start = KeyRange::from_prefix::<DeadLetterKey>(holder).end;
-            if self.store.get_live_incarnation(holder).is_none() {
+            if self.store.get_live_incarnation(holder).is_none() && !self.is_exporting(holder) {
                 rows.push((holder, self.store.get_component(holder).clone()));
             }
         }

@@ -30,9 +30,11 @@ impl Kernel {
             }
         }
         for (WatcherKey(holder, _), watcher) in search.read_rows(self) {
-            if watcher.trace.id == trace {
-                let schemas = &self.store.get_component(holder).schemas;
-                let handler = get_schema_name(schemas, watcher.handler).to_owned();
+            // The row of a moving component leaves before its watchers.
+            if watcher.trace.id == trace
+                && let Some(row) = self.store.find_component(holder)
+            {
+                let handler = get_schema_name(&row.schemas, watcher.handler).to_owned();
                 events.push((holder, TraceEvent::Waiting { handler }));
             }
         }

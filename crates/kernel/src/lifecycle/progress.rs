@@ -60,7 +60,8 @@ impl Kernel {
         let history = self.store.get(HistoryKey(component))?;
         let record = history.iter().rfind(|record| record.unix_time_us == unix_time_us)?.clone();
         let pending = self.count_pending_rows(component, &record);
-        let row = self.store.get_component(component);
+        // The row of a moving component leaves before its history.
+        let row = self.store.find_component(component)?;
         let module = if record.failure.is_some() { row.module } else { record.module };
         Some(UpgradeProgress {
             component: self.get_component_id(component),

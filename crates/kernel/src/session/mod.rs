@@ -121,6 +121,12 @@ impl Kernel {
             request.get_component().and_then(|component| self.find_remote_host(component));
         let result = match request {
             _ if let Some(shard) = remote_host => Err(RequestError::Moved { shard }),
+            ShardRequest::Inspect(ref query)
+                if let Some(component) = query.get_component()
+                    && let Err(error) = self.check_image_complete(component) =>
+            {
+                Err(error)
+            }
             ShardRequest::OpenSession { key, idle_timeout_s, sheds_load, process, options } => {
                 let settings = SessionSettings { key, idle_timeout_s, sheds_load };
                 self.open_session(context, process, settings, options).map(Some)

@@ -320,7 +320,6 @@ impl Kernel {
             }
         }
         self.store.delete(ImageExportKey(component));
-        self.activity.remove_component(component);
         TaskState::Idle
     }
 }

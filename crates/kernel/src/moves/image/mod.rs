@@ -7,6 +7,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `offer` | What the two shards agree on, and what is copied while the component runs. |
+//! | `size` | Estimates the pause. |
 //! | `page` | The channel item. |
 //! | `export`, `import` | The order of the tables, and the rows that a component has only one of. |
 //! | `entries` | The reference table. Divides each own object's count between the shards. |
@@ -29,6 +30,7 @@ mod export;
 mod import;
 mod offer;
 mod page;
+mod size;
 mod watchers;
 
 use std::collections::BTreeMap;
@@ -39,13 +41,15 @@ pub use offer::{ImageOffer, ImageRequest};
 pub use page::{Page, Row};
 use rustc_hash::FxHashMap;
 use vatwork_abi::ModuleHash;
-use vatwork_types::ComponentId;
+use vatwork_types::{ComponentId, overload::Cause, request::RequestError};
 
 use crate::{
     Kernel,
     identity::HolderId,
     storage::schema::{ImageExportKey, ImageImportKey, NameOriginKey},
 };
+
+const QUERY_RETRY_DELAY_MS: u32 = 20;
 
 /// All of this is volatile.
 #[derive(Default)]
@@ -79,6 +83,17 @@ impl Kernel {
     /// Whether this shard has begun to send the image of `component`, and has yet to send its last page.
     pub(crate) fn is_exporting(&self, component: HolderId) -> bool {
         self.moves.images.exports.contains_key(&component)
+    }
+
+    /// Refuses a query about `component` while only some of its rows have arrived.
+    pub(crate) fn check_image_complete(
+        &mut self,
+        component: ComponentId,
+    ) -> Result<(), RequestError> {
+        match self.is_importing(self.get_holder_id(component)) {
+            true => Err(RequestError::from_overload(Cause::NotReady, QUERY_RETRY_DELAY_MS)),
+            false => Ok(()),
+        }
     }
 
     /// Whether this shard has received some pages of the image of `component`, and lacks the last.

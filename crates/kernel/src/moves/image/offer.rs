@@ -15,19 +15,20 @@ use vatwork_types::{
     module_chunks::{CHUNK_BYTES, get_next_chunk_index, is_last_chunk},
 };
 
-use super::page::{PageBuffer, Row};
+use super::{
+    page::{PageBuffer, Row},
+    size::ImageSize,
+};
 use crate::{
     Kernel,
     identity::HolderId,
     storage::{
         encode,
-        rows::LiveCounts,
         schema::{
             HistoryKey, ImageExportKey, LayoutsKey, ManifestKey, ModuleChunkKey, StampsKey,
             TreeMemberKey,
         },
     },
-    transaction::commit::LOG_CAPACITY,
     trees::Ancestry,
 };
 
@@ -35,33 +36,6 @@ use crate::{
 const ROUND_KEY_PAGE_COUNT: usize = 4;
 /// The chunks of a module whose copy was abandoned are dropped after this long.
 const PARTIAL_MODULE_TIMEOUT: Duration = Duration::from_secs(60);
-/// No row has the size of an inbox, of the dead letters or of the log.
-const ASSUMED_EVENT_BYTES: u64 = 256;
-/// The terms of a pause. See `journal/design/component-images.md`.
-const MIN_PAUSE: Duration = Duration::from_millis(10);
-const ROW_NS: u64 = 3000;
-const LINKED_ROW_NS: u64 = 15_000;
-const BYTE_NS: u64 = 15;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ImageSize {
-    pub byte_count: u64,
-    row_count: u64,
-    /// The rows whose move changes other rows too: imports, resolvers, watchers and events.
-    linked_row_count: u64,
-}
-
-impl ImageSize {
-    pub fn estimate_pause(self) -> Duration {
-        let terms = [
-            (self.byte_count, BYTE_NS),
-            (self.row_count, ROW_NS),
-            (self.linked_row_count, LINKED_ROW_NS),
-        ];
-        let durations = terms.map(|(count, ns)| Duration::from_nanos(count.saturating_mul(ns)));
-        MIN_PAUSE + durations.into_iter().sum::<Duration>()
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ImageOffer {
@@ -113,22 +87,6 @@ pub(super) struct PartialModule {
 
 /// The source's side.
 impl Kernel {
-    /// Reads one row.
-    pub(crate) fn measure_image(&mut self, component: HolderId) -> ImageSize {
-        let usage = self.store.get_usage(component);
-        let LiveCounts { durable_objects, transient_objects, imports, watchers, timers, .. } =
-            usage.live;
-        let event_count = self.scheduler.get_queue_length(component) + usage.dead_letter_count;
-        let log_count = usage.last_log_sequence.min(LOG_CAPACITY);
-        let element_count = usage.live.durable_elements + usage.live.transient_elements;
-        let resolver_count = usage.live.durable_resolvers + usage.live.transient_resolvers;
-        ImageSize {
-            byte_count: usage.get_state_bytes() + ASSUMED_EVENT_BYTES * (event_count + log_count),
-            row_count: durable_objects + transient_objects + element_count + log_count,
-            linked_row_count: imports + resolver_count + watchers + timers + event_count,
-        }
-    }
-
     pub(crate) fn create_image_offer(&mut self, component: HolderId) -> ImageOffer {
         let row = self.store.get_component(component);
         let (module, previous_module) = (row.module, row.previous_module);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledger::register_ledger;
 use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_kernel::KernelConfig;
-use vatwork_types::{request::Response, session::*};
+use vatwork_types::{TraceId, inspect::*, request::*, session::*};
 
 use crate::{channels::read_log, support::*};
 
@@ -52,6 +52,10 @@ fn visit_rounds(min_count: usize, mut run_case: impl FnMut(u32) -> bool) {
     });
     let count = count.count();
     assert!(count >= min_count, "the move took only count={count} rounds");
+}
+
+fn create_send(target: Slot, method: &str) -> Command {
+    Command::Send { target: target.0, method: method.into(), arguments: to_value(()) }
 }
 
 fn crash_leader(client: &mut Client, shard: u32) {
@@ -145,12 +149,7 @@ fn inbox_dead_letters_timers_and_joins_continue_whenever_a_leader_crashes() {
             client.call_method::<()>(ledger.root, "join", [first, second]);
             client.call_method::<()>(ledger.root, "join", [first]);
             client.call_method::<()>(ledger.root, "set_timers", [4_000_000, 3_000_000]);
-            let send = Command::Send {
-                target: ledger.root.0,
-                method: "fail".into(),
-                arguments: to_value(()),
-            };
-            client.run_command(send);
+            client.run_command(create_send(ledger.root, "fail"));
             client.call_method::<()>(ledger.admin, SUSPEND, ());
             client.call_method::<()>(early.root, "settle", 7);
             client.call_method::<()>(early.root, "send_notes", (ledger.root, 0, 100));
@@ -221,12 +220,7 @@ fn rejected_result_of_a_one_way_message_is_a_dead_letter_in_the_new_host() {
     let mut client = Client::new(3);
     let [ledger] = spawn_ledgers(&mut client, [2]);
     for shard in [3, 1, 2, 3] {
-        let send = Command::Send {
-            target: ledger.root.0,
-            method: "defer".into(),
-            arguments: to_value(()),
-        };
-        client.run_command(send);
+        client.run_command(create_send(ledger.root, "defer"));
         client.move_component(ledger.admin, shard).unwrap();
     }
     client.run_until_idle_for(TREE_IDLE_TIME);
@@ -281,4 +275,67 @@ fn large_image_moves_in_bounded_batches_while_both_shards_serve_others() {
     client.wait_for_move(request_id).unwrap();
     assert_eq!(count_rows(&mut client, "elements"), 20_000);
     assert!(client.get_shard(2).state.rows.borrow().len() < 100);
+}
+
+#[test]
+fn pause_is_estimated_from_the_sizes_of_records_and_of_queued_messages() {
+    let mut client = Client::new(3);
+    let [large, suspended, small] = spawn_ledgers(&mut client, [2, 2, 2]);
+    client.call_method::<()>(suspended.admin, SUSPEND, ());
+    for _ in 0..10 {
+        client.call_method::<()>(large.root, "fill", (10, 60_000));
+        client.call_method::<()>(small.root, "fill", (10, 10));
+        client.submit_command(create_call(suspended.root, "echo", "x".repeat(600_000)));
+        client.run_until_idle();
+    }
+    let results = [large, suspended, small].map(|ledger| {
+        let request_id = client.submit_move(ledger.admin, 3, 40);
+        client.wait_for_move(request_id)
+    });
+    let is_refused =
+        results.clone().map(|result| matches!(result, Err(ServiceError::PauseTooLong { .. })));
+    assert_eq!((is_refused, results[2].is_ok()), ([true, true, false], true), "{results:?}");
+}
+
+#[test]
+fn queries_in_any_round_of_a_move_see_all_rows_of_the_component_or_none() {
+    let mut client = create_slow_client();
+    let [ledger, _] = spawn_ledgers(&mut client, [2, 3]);
+    let (component, module) = (client.identify_owner(ledger.root), register_ledger(&mut client));
+    client.call_method::<UpgradeReport>(ledger.admin, UPGRADE, create_upgrade(module, ()));
+    client.call_method::<Vec<Slot>>(ledger.root, "chain", 1000);
+    client.call_method::<()>(ledger.root, "log", 10);
+    let trace = TraceId(client.next_sequence);
+    client.call_method::<()>(ledger.root, "set_timers", [60_000_000]);
+    client.run_command(create_send(ledger.root, "fail"));
+    client.run_until_idle();
+    let filter = ComponentFilter { exits: ExitFilter::WithDeadLetters, ..Default::default() };
+    let queries = [
+        Query::Logs { component, after: None, limit: 100 },
+        Query::Upgrades,
+        Query::Trace { trace, cursor: Vec::new() },
+        // This tag is that of the dead letters.
+        Query::ComponentSearch { filter, cursor: vec![8] },
+    ];
+    let (request_id, mut query_ids) = (client.submit_move(ledger.admin, 3, 5000), Vec::new());
+    while client.find_final_response(request_id).is_none() {
+        for (shard, query) in
+            [2, 3].into_iter().flat_map(|shard| queries.clone().map(|query| (shard, query)))
+        {
+            query_ids.push(client.send_request(shard, OPERATOR, ShardRequest::Inspect(query)));
+        }
+        client.run_round();
+    }
+    let mut refusal_count = 0;
+    for query_id in query_ids {
+        match client.wait_for_response(query_id) {
+            Response::Report(ref report) if let Report::Logs(records) = &**report => {
+                assert_eq!(records.len(), 10)
+            }
+            Response::Report(_) | Response::Refused(RequestError::Moved { .. }) => {}
+            Response::Refused(RequestError::Overloaded { .. }) => refusal_count += 1,
+            response => panic!("response={response:?}"),
+        }
+    }
+    assert!(refusal_count > 0);
 }
