@@ -267,7 +267,13 @@ impl Scenario {
     }
 
     fn with_shards(shard_count: u32) -> Self {
-        let config = KernelConfig { max_slice_event_count: 1, ..Default::default() };
+        Self::with_config(
+            shard_count,
+            KernelConfig { max_slice_event_count: 1, ..Default::default() },
+        )
+    }
+
+    fn with_config(shard_count: u32, config: KernelConfig) -> Self {
         let mut client = Client::with_config(shard_count, config);
         let manifest = create_manifest(&METHODS, &["record", "retry", RETRY_HANDLER], 1);
         let module = client.engine.register_module(manifest, run_recorder);

@@ -3,6 +3,7 @@
 mod aborts;
 mod changing_trees;
 mod costs;
+mod holds;
 
 use super::*;
 
@@ -166,6 +167,18 @@ fn timer_follows_the_result_of_a_callee_that_has_moved_before_or_after_the_call(
         scenario.client.broken_links.clear();
         assert_eq!(scenario.read_labels(), [RESULT, TIMER], "is_call_first={is_call_first}");
     }
+}
+
+#[test]
+fn timer_of_a_caller_does_not_need_the_home_of_a_callee_that_has_moved_to_its_shard() {
+    let mut scenario = Scenario::for_moves(3);
+    let (escrow, payer) = (scenario.escrow, scenario.spawn_peer(3));
+    scenario.client.move_component(payer.admin, 2).unwrap();
+    scenario.call(escrow.root, "call_and_watch", (payer.root, RESULT));
+    scenario.client.broken_links.insert((3, 2));
+    scenario.set_timer(Duration::from_millis(10));
+    scenario.client.run_for(Duration::from_millis(100));
+    assert_eq!(read_log(&mut scenario.client, escrow.root), [TIMER.to_string()]);
 }
 
 #[test]

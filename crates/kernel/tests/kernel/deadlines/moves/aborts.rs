@@ -3,7 +3,7 @@
 use super::*;
 
 #[track_caller]
-fn assert_aborted(result: Result<MoveReport, ServiceError>, expected_cause: &str) {
+pub fn assert_aborted(result: Result<MoveReport, ServiceError>, expected_cause: &str) {
     let is_expected = matches!(&result, Err(ServiceError::MoveAborted { message }) if message.contains(expected_cause));
     assert!(is_expected, "expected_cause={expected_cause:?}, but result={result:?}");
 }
