@@ -259,11 +259,182 @@ paths:
       summary: Delete a tag
       responses: *report
 
+  /v1/components/{name}/state:
+    parameters:
+      - $ref: "#/components/parameters/NameOrId"
+      - $ref: "#/components/parameters/Cursor"
+    get:
+      operationId: readState
+      summary: Read one page of a component's records
+      responses:
+        "200":
+          description: A page, which can be empty although `cursor` is not null.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [component, records, cursor]
+                properties:
+                  component: { type: string }
+                  records: { type: array, items: { $ref: "#/components/schemas/StateRecord" } }
+                  cursor: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/components/{name}/queue:
+    parameters:
+      - $ref: "#/components/parameters/NameOrId"
+      - $ref: "#/components/parameters/Cursor"
+    get:
+      operationId: readQueue
+      summary: Read one page of the events that wait for a component
+      responses:
+        "200":
+          description: A page. The first one has the event whose trap has suspended the component.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [component, queued_event_count, events, cursor]
+                properties:
+                  component: { type: string }
+                  queued_event_count: { type: integer, format: int64 }
+                  poison_event: { oneOf: [{ $ref: "#/components/schemas/QueuedEvent" }, { type: "null" }] }
+                  events: { type: array, items: { $ref: "#/components/schemas/QueuedEvent" } }
+                  cursor: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/components/{name}/resume:
+    parameters:
+      - $ref: "#/components/parameters/NameOrId"
+    post:
+      operationId: resumeComponent
+      summary: Resume a component, optionally after turning its poison event into a dead letter
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                skip: { type: boolean }
+                trap: { type: integer, format: int64, description: Required while the dead letter of an earlier skip exists. }
+      responses:
+        "200":
+          description: The status after the next delivery.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [component, status]
+                properties:
+                  component: { type: string }
+                  status: { type: string, enum: [running, suspended, terminated] }
+                  reason: { type: string }
+                  dead_letter: { type: integer, format: int64 }
+                  is_repetition: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/traces/{trace}:
+    parameters:
+      - { name: trace, in: path, required: true, schema: { type: string, pattern: "^[0-9]+$" } }
+    get:
+      operationId: listTraceEvents
+      summary: List what carries a trace ID
+      responses:
+        "200":
+          description: Each has `component`, `name`, and `log`, `trap`, `dead_letter`, `waiting` or `incomplete`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events]
+                properties:
+                  events: { type: array, items: { type: object } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/audit:
+    parameters:
+      - $ref: "#/components/parameters/Cursor"
+    get:
+      operationId: listAuditRecords
+      summary: Read one page of the audit log, after the sequence number in `cursor`
+      responses:
+        "200":
+          description: Each has `sequence`, `unix_time_us`, `token`, `token_label` and `action`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, cursor]
+                properties:
+                  records: { type: array, items: { type: object } }
+                  cursor: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List the valid tokens
+      responses:
+        "200":
+          description: Each has `id`, `label` and `grant`, and `expiry_unix_time_us` if it expires.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties:
+                  tokens: { type: array, items: { type: object } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createToken
+      summary: Create a token
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [label, grant]
+              properties:
+                label: { type: string }
+                grant:
+                  examples: [operator, unaudited_operator, viewer, state_viewer, backup, { roots: [counter] }, { release: { labels: { app: bank }, tags: [] } }]
+                expires_in_s: { type: integer, format: int64 }
+                client: { examples: [automatic, new, { replaces: 17 }] }
+      responses:
+        "200":
+          description: The secret `token` is not shown again.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, label, token]
+                properties:
+                  id: { type: integer, format: int64 }
+                  label: { type: string }
+                  token: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tokens/{token}:
+    parameters:
+      - { name: token, in: path, required: true, schema: { type: integer, format: int64 } }
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token, without waiting for the other nodes
+      responses:
+        "200":
+          description: The revocation is committed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id]
+                properties:
+                  id: { type: integer, format: int64 }
+        default: { $ref: "#/components/responses/Error" }
+
 components:
   securitySchemes:
     token: { type: http, scheme: bearer }
   parameters:
     Name: { name: name, in: path, required: true, schema: { type: string, examples: [counter] } }
+    NameOrId: { name: name, in: path, required: true, schema: { type: string, examples: [counter, c2.1.17] } }
+    Cursor: { name: cursor, in: query, description: From the previous page., schema: { type: string } }
     Method: { name: method, in: path, required: true, schema: { type: string, maxLength: 128 } }
     Key: { name: key, in: path, required: true, schema: { type: string, maxLength: 128 } }
     Session: { name: session, in: path, required: true, schema: { type: string, examples: [s2.1.17] } }
@@ -338,6 +509,29 @@ components:
         rollback_on_halt: { type: boolean }
         allow_removed_methods: { type: boolean }
         allow_irreversible: { type: boolean }
+    StateRecord:
+      type: object
+      required: [kind, name, schema_version, is_durable, value]
+      properties:
+        kind: { type: string, enum: [root, object, entry, handler] }
+        name: { type: string, description: "The object, collection or watcher, as a `$ref` names it." }
+        schema: { type: [string, "null"] }
+        schema_version: { type: integer, format: int64 }
+        is_durable: { type: boolean }
+        key: { $ref: "#/components/schemas/Value" }
+        value: { $ref: "#/components/schemas/Value" }
+    QueuedEvent:
+      type: object
+      required: [kind, entry_point]
+      properties:
+        kind: { type: string, enum: [call, send, notification, timer, migration] }
+        entry_point: { type: string }
+        sender: { type: [string, "null"] }
+        target: { type: [string, "null"] }
+        trace: { type: [integer, "null"], format: int64 }
+        arguments: { $ref: "#/components/schemas/Value" }
+        trap: { type: integer, format: int64, description: Only in a poison event. }
+        cause: { type: string, description: Only in a poison event. }
     Value:
       description: >-
         Any JSON value, nested at most 64 deep. Integers are exact up to 128 bits. An object whose only

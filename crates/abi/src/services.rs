@@ -27,6 +27,9 @@ pub const TERMINATE_TREE: &str = "terminate_tree";
 pub const SUSPEND: &str = "suspend";
 /// `Admin.resume({}) -> null`
 pub const RESUME: &str = "resume";
+/// `Admin.skip(SkipArguments) -> SkipReport`: turns the event whose trap has suspended the component into a
+/// dead letter, and resumes.
+pub const SKIP: &str = "skip";
 /// `Admin.migrate({}) -> u64`: migrates every old record in the background; returns their count.
 pub const MIGRATE: &str = "migrate";
 /// `Admin.redeliver_dead_letter(DeadLetterArguments) -> null`
@@ -166,6 +169,22 @@ pub struct MoveReport {
     pub pause_us: u64,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SkipArguments {
+    /// The number of the trap that has suspended the component. It is required while the component has the dead
+    /// letter of its last skip, so that a repeated request skips no second event.
+    pub trap: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SkipReport {
+    /// The sequence number of the skipped event's dead letter.
+    pub dead_letter: u64,
+    /// An earlier request has skipped it, and this one changed nothing.
+    pub is_repetition: bool,
+}
+
 /// A definite refusal: nothing changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
@@ -200,4 +219,6 @@ pub enum ServiceError {
     /// The component has stayed in its shard, and the request can be repeated.
     #[error("the move was aborted: {message}")]
     MoveAborted { message: String },
+    #[error("nothing was skipped: {message}")]
+    SkipRefused { message: String },
 }

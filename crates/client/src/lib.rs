@@ -49,9 +49,10 @@ pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
 pub use followed_root::FollowedRoot;
 pub use operator::{
-    ClusterSurvey, Deployment, DeploymentIdentity, DeploymentOutcome, EncodedArguments, Operator,
-    Placement, ROLLOUT_POLL_INTERVAL, SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments,
-    TokenSummary, collect_pages,
+    ClusterSurvey, Cursor, Deployment, DeploymentIdentity, DeploymentOutcome, EncodedArguments,
+    Operator, Placement, PoisonEvent, QueuePage, QueuedEvent, ROLLOUT_POLL_INTERVAL, Resumption,
+    SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments, StatePage, StateRecord, TokenSummary,
+    TraceRow, collect_pages,
 };
 pub use pending::Pending;
 pub use pool::SessionPool;

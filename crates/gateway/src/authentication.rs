@@ -224,8 +224,7 @@ impl CallerTable {
             .ok_or_else(|| {
                 Status::unauthenticated("expected header Authorization: Bearer TOKEN")
             })?;
-        let caller = self.0.get(&hash_token(token)).ok_or_else(describe_invalid_token)?;
-        caller.check_expiry().map(|()| caller.clone())
+        self.0.get(&hash_token(token)).cloned().ok_or_else(describe_invalid_token)
     }
 }
 

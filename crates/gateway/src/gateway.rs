@@ -156,13 +156,14 @@ impl Gateway {
             return Err(Status::unavailable(format!("node={} is starting", self.0.node)));
         }
         // The token may be newer than the map of a node that is cut off.
-        tables.callers.authenticate(headers).map_err(|status| {
+        let caller = tables.callers.authenticate(headers).map_err(|status| {
             self.0.token_refusals.notify_one();
             match self.describe_suspected_isolation() {
                 Some(message) => Status::unavailable(format!("cannot verify the token: {message}")),
                 None => status,
             }
-        })
+        })?;
+        caller.check_expiry().map(|()| caller)
     }
 
     /// Returns the new connection's ID.

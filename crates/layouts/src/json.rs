@@ -56,7 +56,7 @@ impl JsonBody {
         Self::from_marker(REFERENCE_MARKER, Self::Text(name.to_string()))
     }
 
-    fn from_marker(marker: &str, content: Self) -> Self {
+    pub(crate) fn from_marker(marker: &str, content: Self) -> Self {
         Self::Object(vec![(marker.to_owned(), content)])
     }
 

@@ -16,7 +16,7 @@
 //! | `hidden_types`, `stored_keys` | The checks of the types that a module without layouts hides. |
 //! | [`sample`] | The stored records that a check has read. |
 //! | `values` | The parts of a decoded record. |
-//! | [`json`] | The JSON form of a body. |
+//! | [`json`], [`rendering`] | The JSON form of a body, a record and a key. |
 
 pub mod comparison;
 pub mod compatibility;
@@ -31,6 +31,7 @@ mod members;
 mod paths;
 mod readers;
 pub mod records;
+pub mod rendering;
 pub mod sample;
 mod shared_entries;
 pub mod stamps;

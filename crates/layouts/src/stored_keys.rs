@@ -5,8 +5,8 @@ use vatwork_abi::layout::{Type, TypeIndex};
 use super::{Budget, TooComplex, description::ModuleDescription, paths::collect_stored_types};
 
 /// A module's hash has this many bytes, and a reference an epoch and a counter.
-const HASH_BYTES: usize = 32;
-const REFERENCE_BYTES: usize = 16;
+pub const HASH_BYTES: usize = 32;
+pub const REFERENCE_BYTES: usize = 16;
 
 pub enum KeyMatch {
     Readable,
@@ -25,7 +25,7 @@ pub fn has_enum(
 }
 
 /// Reads up to the `00 00` that ends a string, in which a zero byte is `00 01`.
-fn read_string<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+pub fn read_string<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = input.windows(2).position(|pair| pair == [0, 0])?;
     input.split_off(..length + 2).map(|string| &string[..length])
 }

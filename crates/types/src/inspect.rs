@@ -122,6 +122,17 @@ pub enum Query {
     HasUnclaimedKeys {
         session_key: String,
     },
+    /// The root, the other objects, the collections' entries and the handlers' contexts. Start with an empty `cursor`.
+    State {
+        component: ComponentId,
+        cursor: Vec<u8>,
+    },
+    /// Start with an empty `cursor`.
+    Queue {
+        component: ComponentId,
+        cursor: Vec<u8>,
+        includes_arguments: bool,
+    },
 }
 
 impl Query {
@@ -143,6 +154,8 @@ impl Query {
             | Self::DecidedPromises { component, .. }
             | Self::Watchers { component, .. }
             | Self::KeyShard { component, .. }
+            | Self::State { component, .. }
+            | Self::Queue { component, .. }
             | Self::UsedKeys { component, .. } => Some(*component),
             Self::Statistics
             | Self::Components { .. }
@@ -175,7 +188,12 @@ pub enum Lookup<T> {
 impl Query {
     /// Whether the report has application data, for which a viewer needs a separate grant.
     pub fn reads_state(&self) -> bool {
-        matches!(self, Self::DeadLetter { .. })
+        matches!(
+            self,
+            Self::DeadLetter { .. }
+                | Self::State { .. }
+                | Self::Queue { includes_arguments: true, .. }
+        )
     }
 }
 
@@ -205,6 +223,8 @@ pub enum Report {
     KeyShard(Option<ShardId>),
     HasUnclaimedKeys(bool),
     ModuleTag(Option<ModuleHash>),
+    State(crate::contents::StatePage),
+    Queue(Box<crate::contents::QueuePage>),
 }
 
 pub const MAX_TARGET_QUERY_LENGTH: usize = 128;
@@ -422,6 +442,19 @@ pub struct ComponentDetails {
     pub storage: StorageUsage,
     /// The shard or the join that a proof, an ordered timer or the exit of the component waits for.
     pub wait: Option<String>,
+    /// The latest few that the shard's leader remembers, oldest first.
+    #[serde(default)]
+    pub recent_traps: Vec<TrapRecord>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrapRecord {
+    pub unix_time_us: u64,
+    pub incarnation: Incarnation,
+    pub trace: TraceId,
+    /// The method or handler.
+    pub entry_point: String,
+    pub cause: String,
 }
 
 /// A delivery traps if it would grow `state_bytes + queued_bytes` past `quota_bytes`.
@@ -574,6 +607,22 @@ pub enum TraceEvent {
     Waiting {
         handler: String,
     },
+    /// Events of the trace may be missing.
+    Incomplete(TraceGap),
+    /// See [`ComponentDetails::recent_traps`].
+    Trap(TrapRecord),
+}
+
+/// Why a search may have missed events. Those about a whole shard come with the ID `cSHARD.0.0`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TraceGap {
+    /// The component's log has overwritten its records from before this time.
+    OverwrittenLog { before_unix_us: u64 },
+    /// The shard has deleted the logs of the components that terminated before this time.
+    DeletedLogs { before_unix_us: u64 },
+    /// The shard did not answer.
+    UnavailableShard {},
 }
 
 impl TraceEvent {
@@ -581,7 +630,8 @@ impl TraceEvent {
         match self {
             Self::Log(record) => Some(record.unix_time_us),
             Self::DeadLetter(letter) => Some(letter.unix_time_us),
-            Self::Waiting { .. } => None,
+            Self::Trap(record) => Some(record.unix_time_us),
+            Self::Waiting { .. } | Self::Incomplete(_) => None,
         }
     }
 }

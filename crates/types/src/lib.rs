@@ -2,6 +2,7 @@
 
 pub mod backup;
 pub mod cluster_map;
+pub mod contents;
 pub mod control;
 mod disk_space;
 pub mod engine;

@@ -3,6 +3,7 @@
 from vatwork import errors
 from vatwork.client import Client
 from vatwork.config import ClientConfig
+from vatwork.operator import Operator
 from vatwork.pending import Pending
 from vatwork.pool import FollowedRoot, SessionPool
 from vatwork.reference import Reference
@@ -12,6 +13,7 @@ __all__ = [
     "Client",
     "ClientConfig",
     "FollowedRoot",
+    "Operator",
     "Pending",
     "Reference",
     "Session",

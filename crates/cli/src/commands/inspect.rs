@@ -6,7 +6,7 @@ use serde::Serialize;
 use vatwork_abi::{Durability, Manifest};
 use vatwork_client::collect_pages;
 use vatwork_types::inspect::{
-    AwaitedPromise, ComponentActivity, ComponentDetails, DecidedPromise, UpgradeRecord,
+    AwaitedPromise, ComponentActivity, ComponentDetails, DecidedPromise, TrapRecord, UpgradeRecord,
     WatcherSummary,
 };
 
@@ -51,6 +51,7 @@ pub fn run(Arguments { target, limit }: Arguments) -> Result<()> {
             describe_sizes(text, &report.details);
             describe_interface(text, &report.details.manifest);
             describe_history(text, &report.details.history);
+            describe_traps(text, &report.details.recent_traps);
             describe_decided_promises(text, &report.decided_promises);
             describe_watchers(text, &report.watchers);
         })
@@ -78,6 +79,15 @@ fn describe_identity(
     }
     if !summary.labels.is_empty() {
         text.add_row(&[&"Labels", &format_labels(summary)]);
+    }
+}
+
+fn describe_traps(text: &mut Text, records: &[TrapRecord]) {
+    if !records.is_empty() {
+        text.add_header(&["RECENT TRAP", "INCARNATION", "TRACE", "ENTRY POINT", "CAUSE"]);
+    }
+    for TrapRecord { unix_time_us, incarnation, trace, entry_point, cause } in records {
+        text.add_row(&[&format_time(*unix_time_us), incarnation, trace, entry_point, cause]);
     }
 }
 

@@ -1,20 +1,21 @@
 //! `vatwork terminate`, `suspend`, `resume` and `migrate`
 
-use std::time::{Duration, Instant};
-
 use anyhow::{Result, bail};
 use serde_json::json;
-use vatwork_client::Operator;
-use vatwork_types::{
-    ComponentId,
-    inspect::{ComponentStatus, ComponentSummary},
-};
+use vatwork_abi::services::{SkipArguments, SkipReport};
+use vatwork_types::ComponentId;
 
 use crate::connection::ComponentOptions;
 
-/// How long `resume` waits for the first delivery, which can wait for another shard.
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+#[derive(clap::Args)]
+pub struct ResumeArguments {
+    #[command(flatten)]
+    component: ComponentOptions,
+    /// First turn the event whose trap has suspended the component into a dead letter. While the letter of an
+    /// earlier skip exists, this needs the TRAP number that `vatwork queue` shows
+    #[arg(long, value_name = "TRAP", require_equals = true)]
+    skip: Option<Option<u64>>,
+}
 
 #[derive(clap::Args)]
 pub struct TerminateArguments {
@@ -49,39 +50,26 @@ pub fn run_suspend(target: ComponentOptions) -> Result<()> {
     })
 }
 
-pub fn run_resume(target: ComponentOptions) -> Result<()> {
+pub fn run_resume(ResumeArguments { component: target, skip }: ResumeArguments) -> Result<()> {
     target.run_command(async |operator, component| {
-        let previous = operator.get_component(component).await?.summary;
-        operator.resume(component).await?;
-        match wait_for_next_delivery(operator, &previous).await? {
-            ComponentStatus::Running => print_status(&target, component, "running"),
-            ComponentStatus::Terminated { .. } => print_status(&target, component, "terminated"),
-            ComponentStatus::Suspended { reason } => bail!(
-                "{} was resumed, and is suspended again: {reason}\nAn event that trapped stays at \
-                 the head of the queue, so remove the cause, or run `vatwork upgrade`.",
-                target.name
-            ),
+        let resumption = operator.resume_and_observe(component, skip.map(|trap| SkipArguments { trap })).await?;
+        let (name, status) = (&target.name, resumption.status);
+        let prefix = match resumption.skip {
+            Some(SkipReport { dead_letter, is_repetition: false }) => format!("Skipped an event, which is now dead letter {dead_letter}. "),
+            Some(SkipReport { dead_letter, .. }) => format!("Nothing changed: the event is already dead letter {dead_letter}. "),
+            None => String::new(),
+        };
+        let Some(reason) = &resumption.reason else {
+            return target.output.print_summary(&resumption, format_args!("{prefix}{name} is {status}"));
+        };
+        if resumption.skip.is_some() {
+            target.output.print_summary(&resumption, prefix)?;
         }
+        bail!(
+            "{name} was resumed, and is suspended again: {reason}\nAn event that trapped stays at the head of \
+             the queue, so remove the cause, or run `vatwork upgrade`. `vatwork queue` shows the event, and how to skip it."
+        )
     })
-}
-
-/// Returns the status once a delivery has followed `previous`, or none is due. An event that has trapped runs first.
-async fn wait_for_next_delivery(
-    operator: &Operator,
-    previous: &ComponentSummary,
-) -> Result<ComponentStatus> {
-    let deadline = Instant::now() + DELIVERY_TIMEOUT;
-    loop {
-        let summary = operator.get_component(previous.component).await?.summary;
-        if summary.status != ComponentStatus::Running
-            || summary.activity.delivery_count != previous.activity.delivery_count
-            || summary.queued_event_count == 0
-            || Instant::now() >= deadline
-        {
-            return Ok(summary.status);
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
 }
 
 pub fn run_migrate(target: ComponentOptions) -> Result<()> {

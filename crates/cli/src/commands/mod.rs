@@ -7,6 +7,7 @@ mod call;
 mod check;
 mod cluster;
 mod completions;
+mod contents;
 mod dead_letters;
 mod demo;
 mod deploy;
@@ -52,7 +53,7 @@ pub enum Command {
     /// Hold a component's queue; no message is lost
     Suspend(crate::connection::ComponentOptions),
     /// Continue deliveries to a suspended component
-    Resume(crate::connection::ComponentOptions),
+    Resume(lifecycle::ResumeArguments),
     /// End a component permanently and delete its state
     Terminate(lifecycle::TerminateArguments),
     /// Store a module for components to spawn, and print its hash
@@ -66,6 +67,10 @@ pub enum Command {
     Inspect(inspect::Arguments),
     /// Show a component's generation, which changes whenever its state may have been rewound
     Generation(crate::connection::ComponentOptions),
+    /// Print a component's records as JSON, also while it is suspended
+    State(contents::Arguments),
+    /// List the messages and notifications that wait for a component
+    Queue(contents::Arguments),
     /// Print a component's log
     Logs(logs::Arguments),
     /// Follow one call across components: its log records, dead letters and pending handlers
@@ -122,6 +127,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::List(arguments) => list::run(arguments),
         Command::Inspect(arguments) => inspect::run(arguments),
         Command::Generation(options) => generation::run(options),
+        Command::State(arguments) => contents::run_state(arguments),
+        Command::Queue(arguments) => contents::run_queue(arguments),
         Command::Logs(arguments) => logs::run(arguments),
         Command::Trace(arguments) => trace::run(arguments),
         Command::DeadLetters(arguments) => dead_letters::run(arguments),

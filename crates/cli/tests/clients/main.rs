@@ -8,7 +8,9 @@ mod cluster_commands;
 mod component_commands;
 mod generations;
 mod http;
+mod incidents;
 mod interruptions;
+mod least_authority;
 mod library;
 #[cfg(target_os = "linux")]
 mod limits;

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use vatwork_abi::{Incarnation, LocalName};
 use vatwork_types::{
-    ComponentId, ShardId, TraceId,
+    ComponentId, ShardId,
     inspect::{
         ComponentDetails, DeadLetter, DeadLetterDetails, DecidedPromise, LogRecord, Query, Report,
-        ShardStatistics, TraceEvent, UpgradeProgress, WatcherSummary,
+        ShardStatistics, UpgradeProgress, WatcherSummary,
     },
     request::{Response, ShardRequest},
 };
@@ -109,29 +109,6 @@ impl Operator {
             Report::Upgrades(upgrades) => Ok(upgrades),
             report => Err(Error::from_unexpected_response(report)),
         }
-    }
-
-    /// Returns what carries `trace` in any component, oldest first and pending watchers last.
-    pub async fn list_trace_events(
-        &self,
-        trace: TraceId,
-    ) -> Result<Vec<(ComponentId, TraceEvent)>> {
-        let search_shard = async |shard| {
-            let (mut events, mut next_cursor) = (Vec::new(), Some(Vec::new()));
-            while let Some(cursor) = next_cursor {
-                let page = match self.inspect(shard, Query::Trace { trace, cursor }).await? {
-                    Report::Trace(page) => page,
-                    report => return Err(Error::from_unexpected_response(report)),
-                };
-                events.extend(page.events);
-                next_cursor = page.cursor;
-            }
-            Ok(events)
-        };
-        let shards = self.list_kernel_shards().await?;
-        let mut events = try_join_all(shards.into_iter().map(search_shard)).await?.concat();
-        events.sort_by_key(|(_, event)| event.get_unix_time_us().unwrap_or(u64::MAX));
-        Ok(events)
     }
 
     /// Counts the transient objects of `owner`'s `incarnation` that each component or session

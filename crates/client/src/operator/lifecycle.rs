@@ -309,7 +309,7 @@ impl Operator {
         Ok(refusals)
     }
 
-    async fn call_admin<R: DeserializeOwned>(
+    pub(super) async fn call_admin<R: DeserializeOwned>(
         &self,
         component: ComponentId,
         method: &str,

@@ -2,25 +2,31 @@
 
 mod cluster;
 mod cluster_map;
+mod contents;
 mod deployment;
 mod inspection;
 mod key_inheritance;
 mod lifecycle;
 mod references;
+mod resumption;
 mod rollouts;
 mod search;
 mod sessions;
 mod shards;
+mod traces;
 
 use std::{sync::Arc, time::Duration};
 
 pub use cluster::TokenSummary;
 pub use cluster_map::ClusterSurvey;
+pub use contents::{Cursor, PoisonEvent, QueuePage, QueuedEvent, StatePage, StateRecord};
 pub use deployment::{DeploymentIdentity, DeploymentOutcome};
 pub use inspection::collect_pages;
 pub use lifecycle::{Deployment, EncodedArguments, Placement, SpawnOptions, StartArguments};
+pub use resumption::Resumption;
 pub use rollouts::ROLLOUT_POLL_INTERVAL;
 pub use shards::SHARD_PROPAGATION_TIMEOUT;
+pub use traces::TraceRow;
 use vatwork_types::SessionId;
 
 use crate::{Client, Reference, SessionOptions, SessionPool, pool::Cache};

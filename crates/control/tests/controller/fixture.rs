@@ -135,6 +135,7 @@ impl Fixture {
         let end_time = self.now.monotonic + duration;
         while self.now.monotonic < end_time {
             self.now.monotonic = self.now.monotonic + STEP_DURATION;
+            self.now.unix_us += STEP_DURATION.as_micros() as u64;
             self.controller.run_slice(self.now, SliceBudget::TURN);
             self.commit_batch();
         }

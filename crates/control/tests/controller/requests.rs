@@ -305,3 +305,46 @@ fn action_that_is_reported_after_its_token_is_revoked_has_the_label() {
     let record = list_audit_records(&mut fixture).pop().unwrap();
     assert_eq!((record.action.as_str(), record.token_label.as_str()), ("terminate", label));
 }
+
+fn create_put_request(id: u8, grant: Grant, lifetime_ms: Option<u64>) -> ControlRequest {
+    let record = TokenRecord { label: id.to_string(), secret_hash: [id; 32], grant };
+    ControlRequest::PutToken {
+        token: TokenId(id.into()),
+        record,
+        client: Default::default(),
+        lifetime_ms,
+    }
+}
+
+#[test]
+fn token_is_revoked_at_its_expiry_by_a_later_leader() {
+    let mut fixture = create_fixture();
+    let request = create_put_request(2, Grant::Viewer, Some(200_000));
+    fixture.execute_request(request.clone());
+    fixture.run_for(std::time::Duration::from_secs(100));
+    fixture.replace_leader();
+    // A repetition does not extend the lifetime.
+    assert_eq!(fixture.execute_request(request), Response::Done);
+    fixture.run_for(std::time::Duration::from_secs(99));
+    assert!(fixture.map.tokens.contains_key(&TokenId(2)));
+    fixture.run_for(std::time::Duration::from_secs(2));
+    assert_eq!(fixture.map.revoked_tokens, [TokenId(2)].into());
+    assert!(fixture.map.token_expiry_times.is_empty());
+    assert_eq!(list_audit_records(&mut fixture).pop().unwrap().action, "expire token=2");
+}
+
+#[test]
+fn expiring_operator_token_neither_outlives_itself_nor_replaces_the_permanent_one() {
+    let mut fixture = create_fixture();
+    fixture.execute_request(create_put_request(2, Grant::Operator, Some(60_000)));
+    let revocation = ControlRequest::RevokeToken { token: OPERATOR.token };
+    assert_refused(fixture.execute_request(revocation), "last operator token that does not expire");
+    let mut create_token = |lifetime_ms| {
+        let request = create_put_request(3, Grant::Viewer, lifetime_ms);
+        fixture.execute_request_as(Principal { token: TokenId(2), ..OPERATOR }, request).unwrap()
+    };
+    assert_refused(create_token(None), "expires later");
+    assert_refused(create_token(Some(60_001)), "expires later");
+    assert_refused(create_token(Some(u64::MAX)), "lifetime_ms");
+    assert_eq!(create_token(Some(59_000)), Response::Done);
+}

@@ -6,6 +6,7 @@ mod error;
 mod key_deadlines;
 mod keyed_sessions;
 mod message;
+mod operations;
 mod predecessors;
 mod rollouts;
 mod sessions;
@@ -53,6 +54,7 @@ pub(crate) fn build_router(gateway: Gateway) -> Router {
         .route(&format!("{reference_path}/call/{{method}}"), post(sessions::invoke_method::<false>))
         .route(&format!("{reference_path}/send/{{method}}"), post(sessions::invoke_method::<true>))
         .merge(rollouts::build_routes())
+        .merge(operations::build_routes())
         .route_layer(from_fn_with_state(gateway.clone(), refuse_while_cut_off))
         .method_not_allowed_fallback(async |method: axum::http::Method| {
             let message = format!("this path does not allow HTTP method={method}; see the Allow header (calls use POST)");

@@ -237,6 +237,7 @@ impl Kernel {
         if let Event::Notification { .. } = letter.event {
             self.store.remove(DeadLetterContextKey(component, sequence));
         }
+        self.forget_skip(component, sequence);
         self.store.get_usage_mut(component).dead_letter_count -= 1;
         let owner = self.get_sender(component);
         self.remove_charge(get_dead_letter_charge(owner, &letter));

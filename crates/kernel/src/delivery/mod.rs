@@ -8,6 +8,7 @@ pub mod kernel_errors;
 mod letter_reports;
 pub mod one_way_results;
 pub mod routing;
+pub mod skips;
 mod traps;
 
 use std::{rc::Rc, task::Poll};

@@ -2,6 +2,7 @@
 //! tell whether the code, the state or the input caused it. See `journal/design/must-complete.md`.
 
 use vatwork_abi::{EntryPoint, Rejection};
+use vatwork_types::inspect::TrapRecord;
 
 use super::dead_letters::describe_reason;
 use crate::{
@@ -25,12 +26,35 @@ impl Kernel {
     ) {
         self.count_trap(component);
         let entry_point = self.get_entry_point(component, lane, version);
+        self.record_trap(component, lane, &entry_point, &rejection);
         if version.manifest.on_trap.must_complete(&entry_point) {
             self.store.get_component_mut(component).trapped_lane = Some(lane);
             self.suspend_after_trap(component, describe_reason(&rejection.reason));
         } else {
             self.reject_event(component, lane, rejection);
         }
+    }
+
+    fn record_trap(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        entry_point: &EntryPoint,
+        rejection: &Rejection<Identity>,
+    ) {
+        let trace = match *self.store.peek_event(component, lane) {
+            Event::Notification { watcher, .. } => self.get_watcher_mut(component, watcher).trace,
+            _ => self.store.peek_message(component, lane).trace,
+        };
+        let (EntryPoint::Method { name, .. } | EntryPoint::Handler(name)) = entry_point;
+        let record = TrapRecord {
+            unix_time_us: self.now.unix_us,
+            incarnation: self.store.get_component(component).incarnation,
+            trace: trace.id,
+            entry_point: name.clone(),
+            cause: describe_reason(&rejection.reason),
+        };
+        self.activity.traps.add_record(component, record);
     }
 
     fn get_entry_point(

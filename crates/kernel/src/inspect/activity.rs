@@ -34,6 +34,7 @@ impl Counters {
 }
 
 pub struct ActivityMeter {
+    pub traps: super::recent_traps::RecentTraps,
     start_time: MonotonicTime,
     components: FxHashMap<HolderId, Counters>,
     pub modules: ModuleMethods,
@@ -41,7 +42,12 @@ pub struct ActivityMeter {
 
 impl ActivityMeter {
     pub fn new(start_time: MonotonicTime) -> Self {
-        Self { start_time, components: FxHashMap::default(), modules: ModuleMethods::default() }
+        Self {
+            start_time,
+            components: FxHashMap::default(),
+            modules: ModuleMethods::default(),
+            traps: Default::default(),
+        }
     }
 
     pub fn record_delivery(

@@ -1,11 +1,15 @@
 //! Answers operators' queries. Each answer reads one bounded page.
 
 pub mod activity;
+mod cursor;
 mod dead_letter;
 pub mod method_meter;
+mod queue;
 mod queue_heads;
+mod recent_traps;
 pub mod rollout_targets;
 mod search;
+mod state;
 mod trace;
 
 pub(crate) use dead_letter::{format_identity, format_slots};
@@ -55,7 +59,14 @@ impl Kernel {
         principal: Principal,
         query: Query,
     ) -> Result<Report, RequestError> {
+        self.record_query(principal.token, &query)?;
         Ok(match query {
+            Query::State { component, cursor } => {
+                Report::State(self.read_state_page(component, cursor)?)
+            }
+            Query::Queue { component, cursor, includes_arguments } => Report::Queue(Box::new(
+                self.read_queue_page(component, cursor, includes_arguments)?,
+            )),
             Query::Statistics => Report::Statistics(self.get_statistics()),
             Query::Sessions { after, limit } => Report::Sessions(self.list_sessions(after, limit)),
             Query::KeyStatus { session_key, key } => {
@@ -223,6 +234,7 @@ impl Kernel {
         let row = self.store.get_component(holder).clone();
         let manifest = match self.store.find_collected_exit(holder) {
             Some(_) => Some(Default::default()),
+            None if holder == HolderId::KERNEL => Some(Default::default()),
             None => self.store.get(ManifestKey(row.module)).cloned(),
         };
         let Some((summary, manifest)) = self.summarize_component(holder, row).zip(manifest) else {
@@ -248,7 +260,8 @@ impl Kernel {
             timer_count: counts.timers,
         };
         let wait = self.describe_wait(holder).or_else(|| self.describe_exit_wait(holder));
-        Ok(ComponentDetails { summary, manifest, history, tables, storage, wait })
+        let recent_traps = self.activity.traps.iter_records(holder).cloned().collect();
+        Ok(ComponentDetails { summary, manifest, history, tables, storage, wait, recent_traps })
     }
 
     fn list_decided_promises(

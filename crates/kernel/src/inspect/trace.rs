@@ -2,11 +2,12 @@
 
 use vatwork_types::{
     TraceId,
-    inspect::{TraceEvent, TracePage},
+    inspect::{TraceEvent, TraceGap, TracePage},
 };
 
 use crate::{
     Kernel,
+    identity::HolderId,
     storage::{
         Key, KeyRange,
         schema::{DeadLetterKey, LogKey, WatcherKey},
@@ -21,7 +22,21 @@ impl Kernel {
     pub(crate) fn search_trace(&mut self, trace: TraceId, cursor: Vec<u8>) -> TracePage {
         let mut search = Search { cursor, is_page_full: false };
         let mut events = Vec::new();
-        for (LogKey(holder, _), record) in search.read_rows(self) {
+        if search.cursor.is_empty() {
+            let traps =
+                self.activity.traps.iter_all_records().filter(|(_, record)| record.trace == trace);
+            events
+                .extend(traps.map(|(holder, record)| (*holder, TraceEvent::Trap(record.clone()))));
+        }
+        let mut previous_holder = None;
+        for (LogKey(holder, sequence), record) in search.read_rows(self) {
+            if previous_holder.replace(holder) != Some(holder)
+                && sequence > 1
+                && self.store.get(LogKey(holder, sequence - 1)).is_none()
+            {
+                let gap = TraceGap::OverwrittenLog { before_unix_us: record.unix_time_us };
+                events.push((holder, TraceEvent::Incomplete(gap)));
+            }
             events.extend((record.trace == trace).then_some((holder, TraceEvent::Log(record))));
         }
         for (DeadLetterKey(holder, _), letter) in search.read_rows(self) {
@@ -37,6 +52,14 @@ impl Kernel {
                 let handler = get_schema_name(&row.schemas, watcher.handler).to_owned();
                 events.push((holder, TraceEvent::Waiting { handler }));
             }
+        }
+        if !search.is_page_full
+            && let Some(before_unix_us) = self.find_collection_horizon()
+        {
+            events.push((
+                HolderId::KERNEL,
+                TraceEvent::Incomplete(TraceGap::DeletedLogs { before_unix_us }),
+            ));
         }
         let events =
             events.into_iter().map(|(holder, event)| (self.get_component_id(holder), event));

@@ -60,6 +60,10 @@ impl Kernel {
             }
             (_, services::TERMINATE_TREE) => return self.run_tree_termination(component),
             (Status::Terminated { .. }, _) => Err(create_failure(&ServiceError::AlreadyTerminated)),
+            (_, services::SKIP) => {
+                let outcome = self.handle_skip_request(component);
+                return self.answer_admin_request(component, outcome);
+            }
             (_, services::UPGRADE) => return self.prepare_upgrade(component),
             (_, services::MOVE) => return self.run_move_request(component),
             (_, services::CANCEL_UPGRADE) => self.cancel_upgrade(component),
@@ -86,6 +90,14 @@ impl Kernel {
             _ => Err(create_no_such_method("Admin", &method)),
         };
         self.answer_admin_request(component, result.map(|()| Value::null()));
+    }
+
+    fn handle_skip_request(&mut self, component: HolderId) -> Outcome<Identity> {
+        let arguments = decode_arguments(self.store.peek_message(component, Lane::Admin))?;
+        self.refuse_if_obsolete(component)?;
+        let report =
+            self.skip_poison(component, arguments).map_err(|error| create_failure(&error))?;
+        Ok(encode_result(&report, &[]))
     }
 
     fn check_no_arguments(&mut self, component: HolderId) -> Result<(), Rejection<Identity>> {

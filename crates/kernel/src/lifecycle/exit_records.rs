@@ -146,6 +146,22 @@ impl Kernel {
         }
     }
 
+    /// A Unix time before which every component with a collected exit record has terminated, if there is one.
+    pub(crate) fn find_collection_horizon(&mut self) -> Option<u64> {
+        let queue = self.store.get(ExitCollectionKey(()))?.queue.clone();
+        let (now_us, retention_us) =
+            (self.get_service_time_us(), self.config.exit_retention.as_micros() as u64);
+        let head = self.store.get(ExitQueueKey(queue.start)).map(|&(_, time_us)| time_us);
+        let age_us = match head {
+            // The limit on their number can end a retention early.
+            Some(time_us) if queue.end - queue.start >= self.config.max_exit_record_count => {
+                retention_us.min(now_us.saturating_sub(time_us))
+            }
+            _ => retention_us,
+        };
+        (queue.start > 0).then(|| self.now.unix_us.saturating_sub(age_us))
+    }
+
     fn is_exit_record_used(&mut self, component: HolderId) -> bool {
         let usage = self.store.get(UsageKey(component));
         usage.is_some_and(|usage| usage.dead_letter_count > 0 || usage.queued_bytes != 0)

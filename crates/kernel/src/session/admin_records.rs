@@ -15,6 +15,7 @@ use vatwork_abi::{
 use vatwork_types::{
     ComponentId, TokenId,
     control::{ActionBatch, ShardActions},
+    inspect::Query,
     overload::Cause,
     request::RequestError,
     state_machine::{AdminRecord, Output},
@@ -56,6 +57,10 @@ fn describe_arguments(request: &Message) -> Option<String> {
             let max_pause_ms = max_pause_ms.unwrap_or(services::DEFAULT_MAX_PAUSE_MS);
             format!(" shard={shard} max_pause_ms={max_pause_ms} pin={pin}")
         }
+        services::SKIP => {
+            let services::SkipArguments { trap } = decode_arguments(request).ok()?;
+            trap.map(|trap| format!(" trap={trap}")).unwrap_or_default()
+        }
         services::SUSPEND | services::RESUME | services::MIGRATE => String::new(),
         _ => return None,
     })
@@ -90,12 +95,31 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn check_audit_backlog(&mut self) -> Result<(), RequestError> {
+    pub(super) fn check_audit_backlog(&mut self) -> Result<(), RequestError> {
         let bounds = &self.store.get_header().admin_records;
         match bounds.end - bounds.start < MAX_UNREPORTED_COUNT {
             true => Ok(()),
             false => Err(RequestError::from_overload(Cause::SessionStorage, 1000)),
         }
+    }
+
+    /// Records a query that shows what a component stores or is about to receive.
+    pub(crate) fn record_query(
+        &mut self,
+        token: TokenId,
+        query: &Query,
+    ) -> Result<(), RequestError> {
+        let action = match *query {
+            Query::State { component, .. } => format!("read state component={component}"),
+            Query::Queue { component, includes_arguments, .. } => {
+                format!("read queue component={component} includes_arguments={includes_arguments}")
+            }
+            Query::DeadLetter { component, sequence } => {
+                format!("read dead letter component={component} sequence={sequence}")
+            }
+            _ => return Ok(()),
+        };
+        self.check_audit_backlog().map(|()| self.push_admin_record(token, action))
     }
 
     /// `message` is a new one of an audited session. The routing records those to a kernel object.
@@ -131,7 +155,7 @@ impl Kernel {
         );
     }
 
-    pub(crate) fn push_admin_record(&mut self, token: TokenId, action: String) {
+    pub(super) fn push_admin_record(&mut self, token: TokenId, action: String) {
         let bounds = &mut self.store.get_header_mut().admin_records;
         let index = push_index(bounds);
         let is_first = index == bounds.start;

@@ -182,6 +182,8 @@ define_tables! {
     /// The most recent log records.
     7 Lazy Verbatim logs: LogKey(component: HolderId, sequence: u64) => LogRecord;
     8 Lazy Translated dead_letters: DeadLetterKey(component: HolderId, sequence: u64) => StoredDeadLetter;
+    /// The component's last skip, for as long as its dead letter exists.
+    150 Lazy Verbatim last_skips: LastSkipKey(component: HolderId) => crate::delivery::skips::LastSkip;
     /// How many dead letters no leader has reported for long enough to be scraped. Never 0.
     171 Lazy Stays unreported_letters: UnreportedLettersKey(unit: ()) => u64;
     /// The one-way messages whose methods have deferred their results, by the promise of that result.

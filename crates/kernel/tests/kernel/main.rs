@@ -14,6 +14,7 @@ mod flows;
 mod forced_recovery;
 mod garbage_collection;
 mod images;
+mod incidents;
 mod ingress;
 mod large_values;
 mod lost_shards;

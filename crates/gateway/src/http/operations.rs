@@ -1,0 +1,176 @@
+//! Operators' routes: state, queues, resumption, traces, tokens and the audit log. Each is one method of the Rust
+//! client, which runs with the caller's token.
+
+use std::time::Duration;
+
+use axum::{
+    Json, Router,
+    body::Bytes,
+    extract::FromRequestParts,
+    http::{StatusCode, request::Parts},
+    middleware::map_request,
+    response::IntoResponse,
+    routing::{delete, get, post},
+};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::json;
+use vatwork_abi::services::SkipArguments;
+use vatwork_api::token::generate_token;
+use vatwork_client::{Error, Operator};
+use vatwork_types::{ComponentId, TokenId, TraceId, cluster_map::Grant, control::ClientChoice};
+
+use super::{
+    ApiError,
+    message::{ApiResult, Context, Head, refuse_parameters},
+};
+use crate::Gateway;
+
+/// How long the answer about a token waits until this node's map has the change.
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) fn build_routes() -> Router<Gateway> {
+    Router::new()
+        .route("/v1/components/{name}/state", get(read_state))
+        .route("/v1/components/{name}/queue", get(read_queue))
+        .route("/v1/components/{name}/resume", post(resume_component))
+        .route("/v1/traces/{trace}", get(list_trace))
+        .route("/v1/audit", get(list_audit_records))
+        .route("/v1/tokens", get(list_tokens).post(create_token))
+        .route("/v1/tokens/{token}", delete(revoke_token).layer(map_request(refuse_parameters)))
+}
+
+/// The query parameter `cursor`. It must precede [`Head`], which refuses any other.
+struct PageStart<T>(Option<T>);
+
+impl<T: std::str::FromStr<Err: std::fmt::Display>> FromRequestParts<Gateway> for PageStart<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Gateway) -> ApiResult<Self> {
+        let Some(text) = parts.uri.query().and_then(|query| query.strip_prefix("cursor=")) else {
+            return Ok(Self(None));
+        };
+        let cursor = text
+            .parse()
+            .map_err(|error| ApiError::from_invalid_input(format!("invalid cursor: {error}")))?;
+        parts.uri = parts.uri.path().parse().map_err(ApiError::from_invalid_input)?;
+        Ok(Self(Some(cursor)))
+    }
+}
+
+async fn create_operator(context: &Context) -> ApiResult<Operator> {
+    if context.idempotency_key.is_some() {
+        return Err(ApiError::from_invalid_input("this path does not use an Idempotency-Key"));
+    }
+    Ok(Operator::new(&context.get_local_client().await?.client))
+}
+
+async fn resolve_component(operator: &Operator, name_or_id: &str) -> ApiResult<ComponentId> {
+    match name_or_id.parse() {
+        Ok(component) => Ok(component),
+        Err(_) => Ok(operator.get_client().resolve_name(name_or_id).await?),
+    }
+}
+
+/// An empty body stands for `{}`.
+fn parse_body<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
+    serde_json::from_slice(if body.is_empty() { b"{}" } else { body })
+        .map_err(|error| ApiError::from_invalid_input(format!("invalid JSON: {error}")))
+}
+
+async fn read_state(
+    PageStart(cursor): PageStart<vatwork_client::Cursor>,
+    Head(context, name): Head<String>,
+) -> ApiResult {
+    let operator = create_operator(&context).await?;
+    let component = resolve_component(&operator, &name).await?;
+    Ok(Json(operator.read_state(component, cursor.unwrap_or_default()).await?).into_response())
+}
+
+async fn read_queue(
+    PageStart(cursor): PageStart<vatwork_client::Cursor>,
+    Head(context, name): Head<String>,
+) -> ApiResult {
+    let operator = create_operator(&context).await?;
+    let component = resolve_component(&operator, &name).await?;
+    Ok(Json(operator.read_queue(component, cursor.unwrap_or_default()).await?).into_response())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ResumeBody {
+    #[serde(default)]
+    skip: bool,
+    trap: Option<u64>,
+}
+
+async fn resume_component(Head(context, name): Head<String>, body: Bytes) -> ApiResult {
+    context.caller.check_operator()?;
+    let ResumeBody { skip, trap } = parse_body(&body)?;
+    if trap.is_some() && !skip {
+        return Err(ApiError::from_invalid_input("trap requires \"skip\": true"));
+    }
+    let operator = create_operator(&context).await?;
+    let component = resolve_component(&operator, &name).await?;
+    let result =
+        operator.resume_and_observe(component, skip.then_some(SkipArguments { trap })).await;
+    // A session that stays open expires.
+    let _ = operator.get_pool().close_sessions().await;
+    match result {
+        Err(Error::Service(error)) => Err(ApiError::new(StatusCode::CONFLICT, "conflict", error)),
+        result => Ok(Json(result?).into_response()),
+    }
+}
+
+async fn list_trace(Head(context, trace): Head<u64>) -> ApiResult {
+    let events = create_operator(&context).await?.list_trace_rows(TraceId(trace)).await?;
+    Ok(Json(json!({"events": events})).into_response())
+}
+
+async fn list_audit_records(
+    PageStart(after): PageStart<u64>,
+    Head(context, ()): Head<()>,
+) -> ApiResult {
+    let records = create_operator(&context).await?.list_audit_records(after).await?;
+    let cursor = records.last().map(|record| record.sequence.to_string());
+    Ok(Json(json!({"records": records, "cursor": cursor})).into_response())
+}
+
+async fn list_tokens(Head(context, ()): Head<()>) -> ApiResult {
+    Ok(Json(json!({"tokens": create_operator(&context).await?.list_tokens().await?}))
+        .into_response())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TokenBody {
+    label: String,
+    grant: Grant,
+    expires_in_s: Option<u64>,
+    #[serde(default)]
+    client: ClientChoice,
+}
+
+async fn create_token(Head(context, ()): Head<()>, body: Bytes) -> ApiResult {
+    context.caller.check_operator()?;
+    let TokenBody { label, grant, expires_in_s, client } = parse_body(&body)?;
+    let (operator, token) = (create_operator(&context).await?, generate_token(&label, grant));
+    operator.register_token(&token, client, expires_in_s.map(Duration::from_secs)).await?;
+    wait_for_own_map(&operator).await;
+    Ok(Json(json!({"id": token.id, "label": label, "token": token.text})).into_response())
+}
+
+async fn revoke_token(Head(context, token): Head<u64>) -> ApiResult {
+    let operator = create_operator(&context).await?;
+    operator.revoke_token(TokenId(token)).await?;
+    wait_for_own_map(&operator).await;
+    Ok(Json(json!({"id": token})).into_response())
+}
+
+/// The local client reaches no other node.
+async fn wait_for_own_map(operator: &Operator) {
+    if let Ok(mut map) = operator.get_committed_cluster_map().await {
+        let node = operator.get_client().get_topology().source_node;
+        map.nodes.retain(|&other, _| other == node);
+        operator.wait_for_map_propagation(&map, PROPAGATION_TIMEOUT).await;
+    }
+}
