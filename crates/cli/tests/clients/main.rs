@@ -16,6 +16,7 @@ mod library;
 mod limits;
 mod local_cluster;
 mod monitoring;
+mod moves;
 mod multipliers;
 mod node_identity;
 mod outcomes;

@@ -15,6 +15,7 @@ use vatwork_types::{NodeId, format::FormatVersion};
 
 use crate::{
     http::HttpClient,
+    moves::move_component,
     support::{
         BINARY, CONDITION_TIMEOUT, TestCluster, assert_contains, expect_failure, expect_success,
         wait_until,
@@ -197,6 +198,9 @@ fn assert_stores_continue(cluster: &TestCluster, version: FormatVersion) {
     let tokens = cluster.run_json("token list");
     let web_token = tokens.as_array().unwrap().iter().find(|token| token["label"] == "web");
     let token_flags = format!("--root counter --replaces {}", web_token.unwrap()["id"]);
+    // The new host has no row of a released key.
+    let home = cluster.run_json("inspect counter")["summary"]["host"].as_u64().unwrap();
+    move_component(cluster, "counter", home % 3 + 1);
     assert_keys_hold_for_new_tokens(cluster, &token_flags);
     assert_eq!(cluster.run("call counter get"), "111");
 

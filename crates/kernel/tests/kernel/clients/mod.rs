@@ -2,6 +2,7 @@
 
 mod fencing;
 mod keys;
+mod moves;
 mod names;
 mod order;
 mod payers;

@@ -1,0 +1,28 @@
+"""Components that move to another shard."""
+
+import concurrent.futures
+import time
+
+from vatwork import SessionPool
+
+TIMEOUT_S = 120
+
+
+def test_followed_root_keeps_its_order_and_changes_to_the_host(cluster, client):
+    name = cluster.deploy_component("counter_v1")
+    generation, calls = client.get_generation(name), []
+    with SessionPool(client) as pool, concurrent.futures.ThreadPoolExecutor() as executor:
+        counter = pool.follow_name(name)
+        for shard in (2, 3, 1, 2):
+            arguments = ("move", name, f"--shard={shard}", "--max-pause=1min")
+            move = executor.submit(cluster.run_command, *arguments)
+            deadline = time.monotonic() + TIMEOUT_S
+            while counter.shard != shard or not move.done():
+                assert time.monotonic() < deadline, move.exception()
+                calls.append(counter.start_call("increment", amount=1))
+                time.sleep(0.001)
+            assert client.find_host(name) == shard
+        counter.send("increment", amount=1)
+        assert [call.wait_for_result() for call in calls] == list(range(1, len(calls) + 1))
+        assert counter.call("get") == len(calls) + 1
+    assert (client.find_shard(name), client.get_generation(name)) == (1, generation)
