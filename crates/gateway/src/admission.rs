@@ -164,9 +164,9 @@ pub(crate) fn admit_request(
     {
         return Ok(Admission::Prepare(Preparation::PreviewRollout(plan.clone().into())));
     }
-    // The session's shard checks its own components.
-    let imported_component =
-        body.get_imported_component().filter(|component| component.shard != body.get_shard());
+    // The session's shard checks its own components. This node imports others only in their hosts.
+    let imported_component = (body.get_imported_component())
+        .filter(|component| component.shard != body.get_shard() && origin == Origin::Client);
     Ok(match (imported_component, describe_audited_action(&body)) {
         (None, None) => Admission::Forward(body),
         (_, action) => Admission::Prepare(Preparation::CheckAndRecord {

@@ -48,7 +48,11 @@ pub fn run_state(Arguments { component: target, limit, cursor }: Arguments) -> R
             match page.cursor {
                 Some(next) if limit.is_none_or(|limit| record_count < limit) => cursor = next,
                 next => {
-                    return Ok(writeln!(io::stdout(), r#"{line_end}],"cursor":{}}}"#, json!(next))?);
+                    return Ok(writeln!(
+                        io::stdout(),
+                        r#"{line_end}],"cursor":{}}}"#,
+                        json!(next)
+                    )?);
                 }
             }
         }

@@ -9,7 +9,8 @@ use std::{
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 use vatwork_client::{
-    ComponentId, Error, FollowedRoot, MoveArguments, NoArguments, Operator, ServiceError, SessionPool, ShardId,
+    ComponentId, Error, FollowedRoot, MoveArguments, NoArguments, Operator, ServiceError,
+    SessionPool, ShardId,
 };
 use vatwork_types::NodeId;
 
@@ -27,7 +28,8 @@ fn start_cluster() -> TestCluster {
 /// Repeats a move that a failover aborts.
 pub fn move_component(cluster: &TestCluster, name: &str, shard: u64) {
     wait_until(|| {
-        let output = cluster.execute(&format!("move {name} --shard {shard} --max-pause {MAX_PAUSE_MS}ms"));
+        let output =
+            cluster.execute(&format!("move {name} --shard {shard} --max-pause {MAX_PAUSE_MS}ms"));
         let is_aborted = String::from_utf8_lossy(&output.stderr).contains("the move was aborted");
         !is_aborted && !expect_success(output).is_empty()
     });
@@ -41,6 +43,18 @@ async fn move_with_client(operator: &Operator, component: ComponentId, shard: u3
     }
 }
 
+/// They use a token that grants only the name `counter`.
+fn create_http_clients<const N: usize>(
+    cluster: &mut TestCluster,
+    nodes: [u32; N],
+) -> [HttpClient; N] {
+    let operator_path = cluster.config_path.clone();
+    cluster.switch_to_new_token("application", "--root counter");
+    let clients = nodes.map(|node| HttpClient::new(cluster, node));
+    cluster.config_path = operator_path;
+    clients
+}
+
 async fn get_session_shard(root: &FollowedRoot) -> u32 {
     root.submit(|root| root.get_session().get_id().shard.0).await
 }
@@ -52,7 +66,8 @@ fn post_increment(client: &HttpClient, key: &str) -> (u16, Value) {
 }
 
 fn fetch_result(client: &HttpClient, key: &str) -> (u16, Value) {
-    let (status, body) = client.send_request("GET", &format!("components/counter/results/{key}"), &[]);
+    let (status, body) =
+        client.send_request("GET", &format!("components/counter/results/{key}"), &[]);
     (status, serde_json::from_str(&body).unwrap())
 }
 
@@ -63,16 +78,24 @@ fn create_success(total: u64) -> (u16, Value) {
 #[test]
 fn commands_find_the_host() {
     let cluster = start_cluster();
-    let component = cluster.run_json("deploy counter counter_v1.wasm --shard 1 --label tier=a")["component"].clone();
+    let component =
+        cluster.run_json("deploy counter counter_v1.wasm --shard 1 --label tier=a")["component"]
+            .clone();
     cluster.run(r#"call counter increment {"amount":2} --idempotency-key first"#);
     cluster.run(&format!(r#"call counter increment {{"amount":{}}} --one-way"#, u64::MAX));
     let generation = cluster.run_json("generation counter");
     for (previous_shard, shard) in [(1, 2), (2, 3), (3, 3)] {
         let report = cluster.run_json(&format!("move counter --shard {shard} --max-pause 1min"));
-        assert_eq!((&report["previous_shard"], &report["shard"]), (&json!(previous_shard), &json!(shard)));
+        assert_eq!(
+            (&report["previous_shard"], &report["shard"]),
+            (&json!(previous_shard), &json!(shard))
+        );
         assert_eq!(cluster.run_json("inspect counter")["summary"]["host"], shard);
         let rows = cluster.run_json("list --label tier=a");
-        assert_eq!((rows.as_array().unwrap().len(), &rows[0]["component"], &rows[0]["host"]), (1, &component, &json!(shard)));
+        assert_eq!(
+            (rows.as_array().unwrap().len(), &rows[0]["component"], &rows[0]["host"]),
+            (1, &component, &json!(shard))
+        );
     }
     assert_eq!(cluster.run_json("list --label tier=b"), json!([]));
     assert_eq!(cluster.run_json("generation counter"), generation);
@@ -84,10 +107,17 @@ fn commands_find_the_host() {
     move_component(&cluster, "counter", 2);
     cluster.run("resume counter");
     assert_eq!(cluster.run("call counter get"), "2");
-    wait_until(|| cluster.run("audit").contains(&format!("move component={} shard=3", component.as_str().unwrap())));
+    wait_until(|| {
+        cluster
+            .run("audit")
+            .contains(&format!("move component={} shard=3", component.as_str().unwrap()))
+    });
 
     cluster.run("terminate counter");
-    cluster.assert_failure("move counter --shard 1", "counter was not moved: the component has terminated");
+    cluster.assert_failure(
+        "move counter --shard 1",
+        "counter was not moved: the component has terminated",
+    );
     cluster.run("logs counter");
     assert_eq!(cluster.run_json("list --problems")[0]["component"], component);
     assert_eq!(cluster.run_json("list --all").as_array().unwrap().len(), 2);
@@ -126,14 +156,22 @@ async fn followed_root_keeps_its_order_through_moves_and_a_failover() {
     let operator = Operator::new(&cluster.connect().await);
     cluster.switch_to_new_token("application", "--root counter");
     let client = cluster.connect().await;
-    let (component, pool) = (client.resolve_name("counter").await.unwrap(), SessionPool::new(&client));
-    let (counter, fixed_root) = (pool.follow_named_root("counter").await.unwrap(), pool.get_named_root("counter").await.unwrap());
+    let (component, pool) =
+        (client.resolve_name("counter").await.unwrap(), SessionPool::new(&client));
+    let (counter, fixed_root) = (
+        pool.follow_named_root("counter").await.unwrap(),
+        pool.get_named_root("counter").await.unwrap(),
+    );
     let is_finished = AtomicBool::new(false);
     let run_calls = async {
         let mut calls = Vec::new();
         while !is_finished.load(Relaxed) {
             for _ in 0..4 {
-                calls.push(counter.submit(|root| root.call::<u64>("increment", &json!({"amount": 1}))).await);
+                calls.push(
+                    counter
+                        .submit(|root| root.call::<u64>("increment", &json!({"amount": 1})))
+                        .await,
+                );
             }
             sleep(Duration::from_millis(1)).await;
         }
@@ -170,7 +208,8 @@ async fn followed_root_keeps_its_order_through_moves_and_a_failover() {
 async fn followed_root_of_a_suspended_component_saves_messages_in_order() {
     let cluster = start_cluster();
     cluster.run("deploy recorder delivery_recorder.wasm --shard 1");
-    let recorder = SessionPool::new(&cluster.connect().await).follow_named_root("recorder").await.unwrap();
+    let recorder =
+        SessionPool::new(&cluster.connect().await).follow_named_root("recorder").await.unwrap();
     cluster.run("suspend recorder");
     let mut messages = Vec::new();
     let mut send_message = async || {
@@ -199,8 +238,12 @@ async fn followed_root_of_a_suspended_component_saves_messages_in_order() {
 async fn search_finds_each_moving_component_once() {
     let cluster = start_cluster();
     let operator = Operator::new(&cluster.connect().await);
-    let deploy = |index| cluster.run_json(&format!("deploy counter{index} counter_v1.wasm"))["component"].clone();
-    let mut components = Vec::from_iter((0..6).map(|index| serde_json::from_value::<ComponentId>(deploy(index)).unwrap()));
+    let deploy = |index| {
+        cluster.run_json(&format!("deploy counter{index} counter_v1.wasm"))["component"].clone()
+    };
+    let mut components = Vec::from_iter(
+        (0..6).map(|index| serde_json::from_value::<ComponentId>(deploy(index)).unwrap()),
+    );
     components.sort();
     let is_finished = AtomicBool::new(false);
     let run_moves = async {
@@ -216,7 +259,10 @@ async fn search_finds_each_moving_component_once() {
         let targets = Vec::from_iter(components.iter().map(|component| (*component, 1)));
         while !is_finished.load(Relaxed) {
             let summaries = operator.find_components(&Default::default()).await.unwrap();
-            assert_eq!(Vec::from_iter(summaries.iter().map(|summary| summary.component)), components);
+            assert_eq!(
+                Vec::from_iter(summaries.iter().map(|summary| summary.component)),
+                components
+            );
             assert_eq!(operator.get_target_states(&targets).await.unwrap().len(), components.len());
             assert!(operator.is_live(components[0]).await.unwrap());
         }
@@ -226,20 +272,27 @@ async fn search_finds_each_moving_component_once() {
 
 #[test]
 fn http_requests_run_once_through_moves_and_a_failover() {
-    let cluster = start_cluster();
+    let mut cluster = start_cluster();
     cluster.run("deploy counter counter_v1.wasm --shard 1");
-    let clients = [2, 3].map(|node| HttpClient::new(&cluster, node));
+    let clients = create_http_clients(&mut cluster, [2, 3]);
     let (is_finished, request_count) = (AtomicBool::new(false), AtomicU64::new(0));
     let run_requests = |thread_index: usize| {
         let mut results = Vec::new();
         while !is_finished.load(Relaxed) {
             let key = format!("key-{thread_index}-{}", results.len());
             let [first, second] = thread::scope(|scope| {
-                clients.each_ref().map(|client| scope.spawn(|| post_increment(client, &key))).map(|thread| thread.join().unwrap())
+                clients
+                    .each_ref()
+                    .map(|client| scope.spawn(|| post_increment(client, &key)))
+                    .map(|thread| thread.join().unwrap())
             });
             assert_eq!((first.0, &first), (200, &second));
             results.push((key, first));
-            clients[thread_index].post_json("components/counter/send/increment", json!({"amount": 1}), 200);
+            clients[thread_index].post_json(
+                "components/counter/send/increment",
+                json!({"amount": 1}),
+                200,
+            );
             request_count.fetch_add(2, Relaxed);
         }
         results
@@ -252,7 +305,10 @@ fn http_requests_run_once_through_moves_and_a_failover() {
             }
             move_component(&cluster, "counter", shard);
             let expected_count = request_count.load(Relaxed) + 8;
-            wait_until(|| request_count.load(Relaxed) >= expected_count || threads.iter().all(|thread| thread.is_finished()));
+            wait_until(|| {
+                request_count.load(Relaxed) >= expected_count
+                    || threads.iter().all(|thread| thread.is_finished())
+            });
         }
         is_finished.store(true, Relaxed);
         threads.map(|thread| thread.join().unwrap()).concat()
@@ -261,22 +317,31 @@ fn http_requests_run_once_through_moves_and_a_failover() {
         assert_eq!(&post_increment(&clients[index % 2], key), expected, "key={key}");
         assert_eq!(&fetch_result(&clients[index % 2], key), expected, "key={key}");
     }
-    assert_eq!(clients[0].post_json("components/counter/call/get", json!({}), 200)["result"], request_count.load(Relaxed));
+    assert_eq!(
+        clients[0].post_json("components/counter/call/get", json!({}), 200)["result"],
+        request_count.load(Relaxed)
+    );
 }
 
 #[test]
 fn http_keys_are_stored_in_the_host_and_outlast_a_new_deployment() {
-    let cluster = start_cluster();
+    let mut cluster = start_cluster();
     cluster.run("deploy counter counter_v1.wasm --shard 1");
-    let [client, stale_client, new_client] = [1, 2, 3].map(|node| HttpClient::new(&cluster, node));
+    let [client, stale_client, new_client] = create_http_clients(&mut cluster, [1, 2, 3]);
     assert_eq!(post_increment(&stale_client, "key-1"), create_success(1));
     for shard in [2, 3] {
         move_component(&cluster, "counter", shard);
         assert_eq!(post_increment(&client, &format!("key-{shard}")), create_success(shard));
     }
     let sessions = cluster.run_json("session list");
-    let keyed_sessions = sessions.as_array().unwrap().iter().filter(|row| row["key"].as_str().unwrap().starts_with("http c"));
-    let mut counts = Vec::from_iter(keyed_sessions.map(|row| (&row["session"].as_str().unwrap()[..2], row["result_count"].as_u64().unwrap())));
+    let keyed_sessions = sessions
+        .as_array()
+        .unwrap()
+        .iter()
+        .filter(|row| row["key"].as_str().unwrap().starts_with("http c"));
+    let mut counts = Vec::from_iter(keyed_sessions.map(|row| {
+        (&row["session"].as_str().unwrap()[..2], row["result_count"].as_u64().unwrap())
+    }));
     counts.sort();
     assert_eq!(counts, [("s1", 1), ("s2", 1), ("s3", 1)]);
     let options = ["-H", "Idempotency-Key: key-2", "-d", r#"{"amount":7}"#];
@@ -289,7 +354,11 @@ fn http_keys_are_stored_in_the_host_and_outlast_a_new_deployment() {
     stale_client.post_json("components/counter/send/increment", json!({"amount": 10}), 200);
     for (index, client) in (1..).zip([&client, &new_client, &stale_client]) {
         let key = format!("key-{index}");
-        assert_eq!(post_increment(client, &key).1["error"]["kind"], "key_of_predecessor", "key={key}");
+        assert_eq!(
+            post_increment(client, &key).1["error"]["kind"],
+            "key_of_predecessor",
+            "key={key}"
+        );
         assert_eq!(fetch_result(client, &key), create_success(index));
     }
     assert_eq!(post_increment(&client, "key-4"), create_success(11));

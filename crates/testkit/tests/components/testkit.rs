@@ -57,6 +57,25 @@ fn injected_upgrade_occurs_between_every_two_deliveries() {
 }
 
 #[test]
+fn injected_move_changes_no_delivery() {
+    for_each_step(|point| {
+        let (mut cluster, [sender, receiver]) = create_probes();
+        cluster.inject_at(point, move |cluster| {
+            assert_eq!(cluster.move_to(receiver, 1).unwrap().previous_shard, 2)
+        });
+        cluster.run_actions(
+            sender,
+            [Send(receiver, vec![Record(1)]), Send(receiver, vec![Record(2)])],
+        );
+        assert_eq!(cluster.take_labels(receiver), [1, 2]);
+    });
+    let (mut cluster, [_, probe]) = create_probes();
+    assert_eq!(cluster.move_to(probe, 9), Err(ServiceError::UnknownShard { shard: 9 }));
+    cluster.move_to(probe, 1).unwrap();
+    assert_eq!((cluster.get_shard(probe), cluster.get_dead_letters(probe)), (1, Vec::new()));
+}
+
+#[test]
 #[should_panic(expected = "the cluster is idle")]
 fn waiting_for_a_call_that_never_settles_panics() {
     let (mut cluster, [probe]) = create_probes();

@@ -8,10 +8,18 @@ use super::*;
 
 const KEY: Option<&str> = Some("invoice");
 
-fn open_with_root(client: &mut Client, shard: u32, session_key: &str, component: ComponentId) -> (Process, Slot) {
+fn open_with_root(
+    client: &mut Client,
+    shard: u32,
+    session_key: &str,
+    component: ComponentId,
+) -> (Process, Slot) {
     let principal = create_principal(2, "a");
-    let request_id = client.send_request(shard, principal, create_open_request(session_key, 24 * 3600, 0));
-    let Response::SessionOpened { session, next_sequence, .. } = client.wait_for_response(request_id) else {
+    let request_id =
+        client.send_request(shard, principal, create_open_request(session_key, 24 * 3600, 0));
+    let Response::SessionOpened { session, next_sequence, .. } =
+        client.wait_for_response(request_id)
+    else {
         panic!("the session was refused");
     };
     let process = Process { principal, session, next_sequence, options: RequestOptions::default() };
@@ -31,9 +39,13 @@ fn acknowledgement_names_the_host_and_a_call_from_there_takes_no_frame() {
     client.run_until_idle();
     let request_id = old_process.send_command(&mut client, None, create_call(old_root, "add", 1));
     assert_eq!(client.wait_for_response(request_id), create_total(1));
-    assert!(matches!(client.responses[&request_id][0], Response::Accepted { host: Some(ShardId(3)), .. }));
+    assert!(matches!(
+        client.responses[&request_id][0],
+        Response::Accepted { host: Some(ShardId(3)), .. }
+    ));
 
-    let (mut process, root) = open_with_root(&mut client, 3, &format_sessionless_key(component), component);
+    let (mut process, root) =
+        open_with_root(&mut client, 3, &format_sessionless_key(component), component);
     process.options.is_target_cached = true;
     let request_id = process.send_command(&mut client, KEY, create_call(root, "add", 1));
     client.run_slice(3);
@@ -119,24 +131,38 @@ fn sessionless_repeat_is_sent_to_the_shard_of_its_result_while_that_is_stored() 
 #[test]
 fn home_search_lists_each_component_once_while_they_move_between_its_pages() {
     let mut client = Client::new(2);
-    let services = BTreeMap::from_iter((0..700).map(|_| spawn_component(&mut client, 2)).map(|(service, id)| (id, service)));
+    let services = BTreeMap::from_iter(
+        (0..700).map(|_| spawn_component(&mut client, 2)).map(|(service, id)| (id, service)),
+    );
     let foreign_service = client.spawn_service(1);
     client.move_component(foreign_service.admin, 2).unwrap();
     for exits in [ExitFilter::None, ExitFilter::WithDeadLetters, ExitFilter::All] {
         let (mut components, mut next_cursor, mut page_count) = (Vec::new(), Some(Vec::new()), 0);
         while let Some(cursor) = next_cursor {
             page_count += 1;
-            for (index, service) in services.values().enumerate().filter(|(index, _)| index % 5 > 1) {
-                client.move_component(service.admin, (index as u32 / 5 + page_count) % 2 + 1).unwrap();
+            for (index, service) in services.values().enumerate().filter(|(index, _)| index % 5 > 1)
+            {
+                client
+                    .move_component(service.admin, (index as u32 / 5 + page_count) % 2 + 1)
+                    .unwrap();
             }
-            let query = Query::HomeSearch { filter: ComponentFilter { exits, ..Default::default() }, cursor };
-            let Response::Report(report) = client.run_request(2, ShardRequest::Inspect(query)) else { panic!("expected a report") };
+            let query = Query::HomeSearch {
+                filter: ComponentFilter { exits, ..Default::default() },
+                cursor,
+            };
+            let Response::Report(report) = client.run_request(2, ShardRequest::Inspect(query))
+            else {
+                panic!("expected a report")
+            };
             let Report::HomeSearch(page) = *report else { panic!("report={report:?}") };
             components.extend(page.components.iter().map(|summary| summary.component));
             components.extend(page.moved_components.iter().map(|(component, _)| *component));
             next_cursor = page.cursor;
         }
         components.sort();
-        assert!(page_count > 1 && components.iter().eq(services.keys()), "exits={exits:?} page_count={page_count}");
+        assert!(
+            page_count > 1 && components.iter().eq(services.keys()),
+            "exits={exits:?} page_count={page_count}"
+        );
     }
 }
