@@ -10,11 +10,13 @@
 //! | `peers` | The loads of other shards, and which of them have room. |
 //! | `merging` | Which groups move to the shard that they talk to. |
 //! | `shedding` | What leaves a shard that is busier than another. |
+//! | `pacer` | The rate of moves. |
 //! | `policy` | Rounds, and the queue of moves. |
 //!
 //! `journal/design/automatic-placement.md` has the alternatives, and the figures behind each constant.
 
 mod merging;
+mod pacer;
 mod peers;
 mod policy;
 mod profile;

@@ -7,6 +7,7 @@ use vatwork_types::{ComponentId, MonotonicTime, ShardId};
 use crate::{
     ShardView,
     merging::Merger,
+    pacer::Pacer,
     peers::{LoadReport, Peers},
     profile::{GroupId, Member, Observation, Profile, iter_weights, sum_load, sum_rate},
     random::Random,
@@ -17,9 +18,6 @@ use crate::{
 /// The lengths vary, so that two components that talk rarely move toward each other at the same time.
 const MEAN_ROUND_DURATION: Duration = Duration::from_millis(500);
 const MEAN_GROUP_REVIEW_INTERVAL: Duration = Duration::from_secs(8);
-/// After a move, the shard starts none for this many times as long as it took. So moves slow down with the cluster.
-const REST_FACTOR: u32 = 2;
-const MAX_REST: Duration = Duration::from_secs(5);
 /// A further component gets a profile only when another's is removed.
 const MAX_PROFILE_COUNT: usize = 16_384;
 /// A profile is removed after this long without a sample. While there is no room for more, after a tenth of it.
@@ -57,7 +55,7 @@ struct Proposal {
     time: MonotonicTime,
 }
 
-/// One shard's decisions. It has one move in progress at most.
+/// One shard's decisions.
 pub struct Policy {
     shard: ShardId,
     sampler: Sampler,
@@ -69,9 +67,7 @@ pub struct Policy {
     peers: Peers,
     merger: Merger,
     proposals: BTreeMap<ComponentId, Proposal>,
-    /// The move in progress, and when it began.
-    move_start: Option<(ComponentId, MonotonicTime)>,
-    rest_end: MonotonicTime,
+    pacer: Pacer,
     group_review_time: MonotonicTime,
     /// The load at the last two reviews of the groups. Only the least of those and the current one counts, so that a
     /// burst sheds nothing.
@@ -92,8 +88,7 @@ impl Policy {
             peers: Peers::default(),
             merger: Merger::default(),
             proposals: BTreeMap::new(),
-            move_start: None,
-            rest_end: MonotonicTime::default(),
+            pacer: Pacer::default(),
             group_review_time: MonotonicTime::default(),
             previous_percents: [0; 2],
             random: Random::new(seed),
@@ -141,8 +136,7 @@ impl Policy {
 
     /// When to call [`Self::poll_move`]. An idle shard has no deadline.
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        let can_move = self.move_start.is_none() && !self.proposals.is_empty();
-        self.round_end.into_iter().chain(can_move.then_some(self.rest_end)).min()
+        self.round_end.into_iter().chain(self.pacer.find_start_time(self.proposals.len())).min()
     }
 
     /// The caller must answer each move with [`Self::record_move_end`], even if it does not start it.
@@ -150,9 +144,8 @@ impl Policy {
         if self.round_end.take_if(|time| *time <= now).is_some() {
             self.end_round(now, view);
         }
-        if self.move_start.is_some() || now < self.rest_end {
-            return None;
-        }
+        let queue_length = self.proposals.len();
+        self.pacer.find_start_time(queue_length).filter(|time| *time <= now)?;
         let mut proposals = Vec::from_iter(self.proposals.values());
         proposals.sort_by(|left, right| right.priority.total_cmp(&left.priority));
         let index = proposals.iter().position(|proposal| self.is_valid(now, proposal, view));
@@ -163,7 +156,7 @@ impl Policy {
         }
         let request = requests[index?];
         self.peers.add_load(request.destination, view.get_cpu_percent(request.component));
-        self.move_start = Some((request.component, now));
+        self.pacer.record_start(now, request.component, queue_length);
         if request.is_for_group() {
             self.group_review_time = now + MEAN_GROUP_REVIEW_INTERVAL;
         }
@@ -177,14 +170,13 @@ impl Policy {
         } else if let Some(profile) = self.profiles.get_mut(&component) {
             profile.record_failed_move(now);
         }
-        if let Some((_, start)) = self.move_start.take_if(|entry| entry.0 == component) {
-            self.rest_end = now + MAX_REST.min(REST_FACTOR * now.duration_since(start));
-        }
+        self.pacer.record_end(now, component);
     }
 
     fn is_valid(&self, now: MonotonicTime, proposal: &Proposal, view: &mut impl ShardView) -> bool {
         let Move { component, destination, reason, .. } = proposal.request;
         now < proposal.time + PROPOSAL_LIFETIME
+            && !self.pacer.is_moving(component)
             && self.has_room(now, destination, (1, view.get_cpu_percent(component)), view)
             // If the peer has come here meanwhile, the two would only swap.
             && !matches!(reason, MoveReason::Traffic { peer } if view.is_hosted(peer))

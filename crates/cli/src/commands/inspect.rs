@@ -65,7 +65,8 @@ fn describe_identity(
     let (status, reason) = split_status(&summary.status);
     let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
     text.add_row(&[&"Component", &summary.component]);
-    text.add_row(&[&"Shard", &summary.get_host()]);
+    let pin_note = if summary.is_pinned { " (pinned)" } else { "" };
+    text.add_row(&[&"Shard", &format_args!("{}{pin_note}", summary.get_host())]);
     text.add_row(&[&"Status", &format_args!("{status}{reason}")]);
     if let Some(wait) = wait {
         text.add_row(&[&"Waiting for", wait]);

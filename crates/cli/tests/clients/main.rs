@@ -20,6 +20,7 @@ mod moves;
 mod multipliers;
 mod node_identity;
 mod outcomes;
+mod placement;
 mod projects;
 mod recovery;
 #[cfg(target_os = "linux")]

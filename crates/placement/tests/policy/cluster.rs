@@ -54,8 +54,8 @@ pub struct Cluster {
     pub destinations: Vec<ShardId>,
     pub policies: Vec<Policy>,
     pub load_percents: Vec<f32>,
-    /// Each shard's move in progress, which takes one step.
-    moves: Vec<Option<Move>>,
+    /// Each shard's moves in progress, which take one step.
+    moves: Vec<Vec<Move>>,
     now: MonotonicTime,
     random: Random,
     figures: Figures,
@@ -128,7 +128,7 @@ impl Cluster {
             self.destinations.push(shard);
             self.policies.push(Policy::new(shard, rand::Rng::random(&mut self.random)));
             self.load_percents.push(0.0);
-            self.moves.push(None);
+            self.moves.push(Vec::new());
         }
     }
 
@@ -142,7 +142,11 @@ impl Cluster {
                     self.run_operation(&operation);
                 }
                 self.now = self.now + STEP;
-                (0..self.policies.len()).for_each(|shard| self.finish_move(shard));
+                for shard in 0..self.policies.len() {
+                    std::mem::take(&mut self.moves[shard])
+                        .into_iter()
+                        .for_each(|request| self.finish_move(shard, request));
+                }
                 (0..self.policies.len()).for_each(|shard| self.poll_policy(shard));
             }
             self.update_loads();
@@ -208,8 +212,7 @@ impl Cluster {
         self.policies[destination].record_report(self.now, ShardId(source as u32), report);
     }
 
-    fn finish_move(&mut self, shard: usize) {
-        let Some(request) = self.moves[shard].take() else { return };
+    fn finish_move(&mut self, shard: usize, request: Move) {
         let component = &mut self.components[request.component.counter as usize];
         let (destination, has_left) = (request.destination.0 as usize, !component.fails_to_move);
         component.attempt_count += 1;
@@ -237,7 +240,8 @@ impl Cluster {
             destinations: &self.destinations,
             requested_shards: Vec::new(),
         };
-        self.moves[shard] = self.policies[shard].poll_move(self.now, &mut view);
+        self.moves[shard]
+            .extend(std::iter::from_fn(|| self.policies[shard].poll_move(self.now, &mut view)));
         for peer in view.requested_shards {
             self.figures.report_request_count += 1;
             self.send_report(peer.0 as usize, shard);

@@ -1,12 +1,17 @@
 //! `vatwork cluster placement`, `drain-shard` and `undrain-shard`
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{
+    cell::RefCell,
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Context as _, Result, ensure};
 use futures::future::{join_all, try_join_all};
 use serde::Serialize;
 use serde_json::json;
-use vatwork_abi::services::{DEFAULT_MAX_PAUSE_MS, MoveArguments, ServiceError};
+use vatwork_abi::services::{MoveArguments, ServiceError};
 use vatwork_client::{Error, Operator};
 use vatwork_types::{
     ComponentId, ShardId,
@@ -29,6 +34,8 @@ const PASS_DELAY: Duration = Duration::from_secs(1);
 const MAX_FAILED_PASS_COUNT: u32 = 5;
 /// A pass ends after this many aborted moves in a row, since each has paused a component in vain.
 const MAX_ABORT_COUNT: u32 = 3;
+/// A pass checks after this many components whether its shard is still draining.
+const MAP_CHECK_PERIOD: usize = 16;
 /// How many of the longest pauses are printed.
 const LISTED_PAUSE_COUNT: usize = 10;
 
@@ -59,8 +66,8 @@ pub struct DrainArguments {
     #[command(flatten)]
     target: ShardArguments,
     /// The longest pause to accept for one component. Larger components stay, and the command fails
-    #[arg(long, value_name = "MILLISECONDS", default_value_t = DEFAULT_MAX_PAUSE_MS)]
-    max_pause_ms: u64,
+    #[arg(long, value_name = "DURATION", default_value = "250ms")]
+    max_pause: humantime::Duration,
     /// Only list the components with their estimated pauses
     #[arg(long)]
     dry_run: bool,
@@ -75,8 +82,27 @@ struct PauseEstimate {
 
 impl ShardArguments {
     fn list_shards(&self) -> Vec<ShardId> {
-        let shards = std::collections::BTreeSet::from_iter(&self.shards);
+        let shards = BTreeSet::from_iter(&self.shards);
         shards.into_iter().map(|shard| ShardId(*shard)).collect()
+    }
+
+    /// Each shard takes a request of its own, so this refuses the whole command before the first.
+    async fn check_shards(&self, operator: &Operator, is_draining: bool) -> Result<()> {
+        let (map, shards) = (
+            self.connection.apply_timeout(operator.get_committed_cluster_map()).await?,
+            self.list_shards(),
+        );
+        for shard in &shards {
+            ensure!(
+                *shard != ShardId::CONTROL && map.shards.contains_key(shard),
+                "shard={shard} is not a shard that holds components"
+            );
+        }
+        ensure!(
+            !is_draining || map.iter_shared_shards().any(|shard| !shards.contains(&shard)),
+            "draining these shards would leave no shard for components: add or undrain one first"
+        );
+        Ok(())
     }
 
     async fn set_draining(&self, operator: &Operator, is_draining: bool) -> Result<()> {
@@ -107,6 +133,7 @@ pub fn run_placement(arguments: PlacementArguments) -> Result<()> {
 
 pub fn run_undrain(target: ShardArguments) -> Result<()> {
     target.connection.run_without_timeout(async |operator| {
+        target.check_shards(operator, false).await?;
         target.set_draining(operator, false).await?;
         let shards = target.list_shards();
         let summary = format!("These shards get components again: {}", format_list(&shards));
@@ -114,10 +141,12 @@ pub fn run_undrain(target: ShardArguments) -> Result<()> {
     })
 }
 
-pub fn run_drain(DrainArguments { target, max_pause_ms, dry_run }: DrainArguments) -> Result<()> {
+pub fn run_drain(DrainArguments { target, max_pause, dry_run }: DrainArguments) -> Result<()> {
     let (shards, connection) = (target.list_shards(), &target.connection);
+    let max_pause_ms = max_pause.as_millis().try_into().unwrap_or(u64::MAX);
     connection.run_without_timeout(async |operator| {
         let drain = Drain { operator, connection, max_pause_ms, loads: Default::default() };
+        target.check_shards(operator, !dry_run).await?;
         if !dry_run {
             target.set_draining(operator, true).await?;
         }
@@ -191,7 +220,7 @@ struct Drain<'a> {
     operator: &'a Operator,
     connection: &'a ConnectionOptions,
     max_pause_ms: u64,
-    loads: std::cell::RefCell<Loads>,
+    loads: RefCell<Loads>,
 }
 
 impl Drain<'_> {
@@ -244,7 +273,7 @@ impl Drain<'_> {
                     Error::Service(ServiceError::PauseTooLong { estimated_ms, .. }),
                 )) if pass_move_count == 0 => {
                     anyhow::bail!(
-                        "component={component} of shard={shard} would pause for estimated_ms={estimated_ms}: accept that with --max-pause-ms"
+                        "component={component} of shard={shard} would pause for estimated_ms={estimated_ms}: accept that with --max-pause"
                     )
                 }
                 Some((component, error)) if failed_pass_count >= MAX_FAILED_PASS_COUNT => {
@@ -264,12 +293,17 @@ impl Drain<'_> {
         destination: &mut Option<ShardId>,
     ) -> Result<(usize, Option<(ComponentId, Error)>)> {
         let (mut move_count, mut abort_count, mut failure) = (0, 0, None);
-        for summary in summaries {
-            let map = self.connection.apply_timeout(self.operator.get_cluster_map()).await?;
-            ensure!(
-                move_count == 0 || map.placement.draining_shards.contains(&shard),
-                "shard={shard} has been undrained"
-            );
+        for (index, summary) in summaries.iter().enumerate() {
+            if index % MAP_CHECK_PERIOD == 0 {
+                let map = self
+                    .connection
+                    .apply_timeout(self.operator.get_committed_cluster_map())
+                    .await?;
+                ensure!(
+                    map.placement.draining_shards.contains(&shard),
+                    "shard={shard} has been undrained"
+                );
+            }
             let cpu_percent = summary.activity.recent_cpu_us_per_s as f64 / 10_000.0;
             *destination = self.loads.borrow_mut().choose_destination(*destination, cpu_percent);
             let ShardId(shard) =
