@@ -4,20 +4,24 @@ use std::{
     env,
     ffi::OsString,
     fs,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
-use serde_json::json;
+use serde::{Deserialize, Serialize};
 use vatwork_engine::{
     add_overflow_section,
     toolchain::{WASM_TARGET, create_guest_command},
 };
-use vatwork_types::hash_module;
+use vatwork_types::{abi::ModuleHash, hash_module};
 
-use super::{sdk::restore_sdk, write_file};
+use super::{
+    run_tool,
+    sdk::restore_sdk,
+    workspace::{CRATE_TYPE_ADVICE, Package, Workspace, check_features},
+    write_file,
+};
 use crate::{input, output::OutputOptions};
 
 /// Without `overflow-checks`, `balance -= amount` would commit a wrapped value instead of trapping.
@@ -53,63 +57,105 @@ pub struct TestArguments {
 
 #[derive(clap::Args)]
 struct PackageOptions {
-    /// The package of a workspace [default: that of the working directory]
+    /// One package of a workspace [default: that of the working directory, or all at the workspace's root]
     #[arg(long, short)]
     package: Option<String>,
     /// Cargo features to enable, separated by commas
-    #[arg(long)]
-    features: Option<String>,
+    #[arg(long, value_delimiter = ',')]
+    features: Vec<String>,
 }
 
 impl PackageOptions {
-    fn iter_cargo_flags(&self) -> impl Iterator<Item = String> {
-        let package = self.package.iter().map(|package| format!("--package={package}"));
-        package.chain(self.features.iter().map(|features| format!("--features={features}")))
+    fn list_features(&self) -> Vec<String> {
+        self.features.iter().flat_map(|text| text.split_whitespace()).map(Into::into).collect()
     }
 }
 
-pub fn run(Arguments { package, output }: Arguments) -> Result<()> {
-    build_component(&package, &output)
+#[derive(Serialize)]
+struct BuiltModule {
+    path: String,
+    module: ModuleHash,
+    size_bytes: usize,
+    #[serde(skip)]
+    summary: String,
 }
 
-pub fn run_test(TestArguments { package, test_arguments }: TestArguments) -> Result<()> {
-    build_component(&package, &OutputOptions { json: false })?;
+pub fn run(Arguments { package: options, output }: Arguments) -> Result<()> {
+    let workspace = load_workspace()?;
+    let packages = match workspace.select_package(options.package.as_deref())? {
+        Some(package) => vec![package],
+        None => workspace.list_components()?,
+    };
+    let features = options.list_features();
+    check_features(&packages, &features)?;
+    build_components(&workspace, &packages, &features, &output)
+}
+
+/// Builds every component, because a test of one package can spawn those of the others.
+pub fn run_test(TestArguments { package: options, test_arguments }: TestArguments) -> Result<()> {
+    let (workspace, features) = (load_workspace()?, options.list_features());
+    let scope = match workspace.select_package(options.package.as_deref())? {
+        Some(package) => format!("--package={}", package.name),
+        None => "--workspace".to_owned(),
+    };
+    let output = OutputOptions { json: false };
+    build_components(&workspace, &workspace.list_components()?, &features, &output)?;
     let mut cargo = Command::new("cargo");
-    cargo.arg("test").args(package.iter_cargo_flags()).arg("--").args(test_arguments);
+    cargo.args(["test", &scope, "--features", &features.join(","), "--"]).args(test_arguments);
     run_tool(cargo.stdout(Stdio::inherit())).map(drop)
 }
 
-fn build_component(package: &PackageOptions, output: &OutputOptions) -> Result<()> {
+fn load_workspace() -> Result<Workspace> {
     let working_directory = env::current_dir().context("cannot read the working directory")?;
     ensure!(
         working_directory.ancestors().any(|directory| directory.join("Cargo.toml").exists()),
         "there is no Cargo.toml in or above {working_directory:?}; create a project with `vatwork new`"
     );
     restore_sdk(&working_directory)?;
-    let artifact = compile_module(package)?;
+    // A missing toolchain is reported first.
+    create_guest_command("cargo")?;
+    Workspace::load_from(&working_directory)
+}
+
+/// One Cargo command for each, so that no package's features reach another's module.
+fn build_components(
+    workspace: &Workspace,
+    packages: &[&Package],
+    features: &[String],
+    output: &OutputOptions,
+) -> Result<()> {
+    // Where the testkit looks for modules, whatever Cargo's target directory is.
+    let directory = workspace.workspace_root.join("target").join("components");
+    let modules = packages.iter().map(|package| build_component(package, features, &directory));
+    let modules = modules.collect::<Result<Vec<_>>>()?;
+    match &modules[..] {
+        [module] => output.print_summary(module, &module.summary),
+        _ => output.print_report(&modules, |text| {
+            modules.iter().for_each(|module| text.add_line(&module.summary))
+        }),
+    }
+}
+
+fn build_component(
+    package: &Package,
+    features: &[String],
+    directory: &Path,
+) -> Result<BuiltModule> {
+    let artifact = compile_module(package, features)?;
     let mut wasm = fs::read(&artifact).with_context(|| format!("cannot read {artifact:?}"))?;
     add_overflow_section(&mut wasm);
     let manifest = input::validate_module(&wasm, &artifact)?;
-    let path = find_component_directory()?.join(artifact.file_name().unwrap_or_default());
+    let path = directory.join(artifact.file_name().unwrap_or_default());
     write_file(&path, &wasm)?;
-    let (module, size) = (hash_module(&wasm), wasm.len());
-    output.print_summary(
-        &json!({"path": path.to_string_lossy(), "module": module, "size_bytes": size}),
-        format_args!(
-            "Built {}: {} {}, module {module:.12}, {} KiB",
-            path.strip_prefix(&working_directory).unwrap_or(&path).display(),
-            manifest.name,
-            manifest.version,
-            size.div_ceil(1024)
-        ),
-    )
-}
-
-/// Where the testkit looks for modules, whatever Cargo's target directory is.
-fn find_component_directory() -> Result<PathBuf> {
-    let arguments = ["locate-project", "--workspace", "--message-format=plain"];
-    let manifest_path = PathBuf::from(run_tool(Command::new("cargo").args(arguments))?);
-    Ok(manifest_path.with_file_name("target").join("components"))
+    let (module, size_bytes) = (hash_module(&wasm), wasm.len());
+    let summary = format!(
+        "Built {}: {} {}, module {module:.12}, {} KiB",
+        path.strip_prefix(env::current_dir()?).unwrap_or(&path).display(),
+        manifest.name,
+        manifest.version,
+        size_bytes.div_ceil(1024)
+    );
+    Ok(BuiltModule { path: path.to_string_lossy().into(), module, size_bytes, summary })
 }
 
 /// Cargo's report of one compiled crate.
@@ -148,29 +194,20 @@ impl ArtifactMessage {
 }
 
 /// Returns the path of the module in Cargo's target directory.
-fn compile_module(package: &PackageOptions) -> Result<PathBuf> {
+fn compile_module(package: &Package, features: &[String]) -> Result<PathBuf> {
     let mut cargo = create_guest_command("cargo")?;
     cargo.args(["rustc", "--lib", "--profile=guest", "--target", WASM_TARGET]);
     cargo.args(PROFILE_SETTINGS.map(|setting| format!("--config=profile.guest.{setting}")));
-    cargo.args(package.iter_cargo_flags());
+    let features = features.iter().filter(|feature| package.has_feature(feature));
+    cargo.arg("--manifest-path").arg(&package.manifest_path);
+    cargo.args(features.map(|feature| format!("--features={feature}")));
     cargo.args(["--message-format=json-render-diagnostics", "--", STACK_FLAG]);
     let mut artifacts: Vec<ArtifactMessage> =
         run_tool(&mut cargo)?.lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
     artifacts.iter().try_for_each(ArtifactMessage::check_overflow_setting)?;
     // The package's own artifact follows those of its dependencies.
     let mut paths = artifacts.pop().into_iter().flat_map(|artifact| artifact.filenames);
-    paths.find(|path| path.extension().is_some_and(|extension| extension == "wasm")).context(
-        "the package produced no Wasm module: set crate-type = [\"cdylib\"] under [lib] in Cargo.toml",
+    paths.find(|path| path.extension().is_some_and(|extension| extension == "wasm")).with_context(
+        || format!("package={} produced no Wasm module: {CRATE_TYPE_ADVICE}", package.name),
     )
-}
-
-/// Returns the standard output of `command`, and lets its diagnostics through.
-fn run_tool(command: &mut Command) -> Result<String> {
-    let program = command.get_program().display().to_string();
-    let output = command.stderr(Stdio::inherit()).output().with_context(|| {
-        let version = env!("CARGO_PKG_RUST_VERSION");
-        format!("cannot run {program} (install Rust {version} or later from https://rustup.rs)")
-    })?;
-    ensure!(output.status.success(), "{program} failed ({})", output.status);
-    Ok(String::from_utf8(output.stdout)?.trim_end_matches('\n').to_owned())
 }

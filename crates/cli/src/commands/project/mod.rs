@@ -3,10 +3,15 @@
 pub mod build;
 pub mod new;
 mod sdk;
+mod workspace;
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Stdio},
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 /// Creates the parent directories too.
 fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
@@ -28,4 +33,15 @@ fn create_directory(
     let contents = staging_directory.path().join("contents");
     write_contents(&contents)?;
     fs::rename(contents, directory).with_context(describe_failure)
+}
+
+/// Returns the standard output of `command`, and lets its diagnostics through.
+fn run_tool(command: &mut Command) -> Result<String> {
+    let program = command.get_program().display().to_string();
+    let output = command.stderr(Stdio::inherit()).output().with_context(|| {
+        let version = env!("CARGO_PKG_RUST_VERSION");
+        format!("cannot run {program} (install Rust {version} or later from https://rustup.rs)")
+    })?;
+    ensure!(output.status.success(), "{program} failed ({})", output.status);
+    Ok(String::from_utf8(output.stdout)?.trim_end_matches('\n').to_owned())
 }

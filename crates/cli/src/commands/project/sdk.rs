@@ -7,7 +7,7 @@ use anyhow::Result;
 use super::{create_directory, write_file};
 
 /// Relative to the project, and named by the template's manifest.
-const SDK_DIRECTORY: &str = "vendor/vatwork";
+pub const SDK_DIRECTORY: &str = "vendor/vatwork";
 const SDK_FILES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/sdk_files.rs"));
 /// These manifest sections concern files that are not embedded.
 const OMITTED_SECTIONS: [&str; 5] = ["bench", "dev-dependencies", "example", "profile", "test"];
@@ -21,13 +21,18 @@ pub fn write_sdk(project: &Path) -> Result<()> {
     })
 }
 
-/// Writes the SDK for each project at or above `directory` that refers to it and lacks it.
-pub fn restore_sdk(directory: &Path) -> Result<()> {
-    for project in directory.ancestors() {
+/// The directories at or above `directory` whose manifest refers to their own copy of the SDK.
+pub fn iter_projects(directory: &Path) -> impl Iterator<Item = &Path> {
+    directory.ancestors().filter(|project| {
         let manifest = fs::read_to_string(project.join("Cargo.toml")).unwrap_or_default();
-        if manifest.contains(&format!("\"{SDK_DIRECTORY}/"))
-            && !project.join(SDK_DIRECTORY).exists()
-        {
+        manifest.contains(&format!("\"{SDK_DIRECTORY}/"))
+    })
+}
+
+/// Writes the SDK for each project at or above `directory` that lacks it.
+pub fn restore_sdk(directory: &Path) -> Result<()> {
+    for project in iter_projects(directory) {
+        if !project.join(SDK_DIRECTORY).exists() {
             write_sdk(project)?;
             eprintln!("Wrote version {} of the SDK to {SDK_DIRECTORY}", env!("CARGO_PKG_VERSION"));
         }
