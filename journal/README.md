@@ -16,6 +16,7 @@ open bugs.
 - [Backpressure from inner components](design/backpressure.md)
 - [Backup and restore](design/backup.md)
 - [The baseline](design/baseline.md)
+- [Switching a cluster to the next release](design/binary-switch.md)
 - [The body codec: cbor4ii's items under our own serde adapter](design/body-codec.md)
 - [Bounded entries and packets](design/bounded-entries.md)
 - [Scans over deleted rows](design/bounded-scans.md)

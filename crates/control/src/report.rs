@@ -31,6 +31,8 @@ pub struct NodeReport {
     pub delivery_rates: BTreeMap<ShardId, u32>,
     /// The newest format that the build of `node` supports. `None` if another node reports for it.
     pub newest_version: Option<FormatVersion>,
+    /// That of its verified staged binary, if it is later. The map never records it.
+    pub staged_version: Option<FormatVersion>,
 }
 
 impl NodeReport {
@@ -43,6 +45,7 @@ impl NodeReport {
             memberships: BTreeMap::new(),
             delivery_rates: BTreeMap::new(),
             newest_version: None,
+            staged_version: None,
         }
     }
 }

@@ -1,6 +1,10 @@
 //! What a host is created from.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use vatwork_control::{BootstrapConfig, BootstrapError, ControlConfig};
 use vatwork_kernel::KernelConfig;
@@ -29,6 +33,9 @@ pub struct HostConfig {
     /// Set if the node's files were copied or restored. `seeds` may then lack later nodes, so no
     /// replica leads as a sole voter.
     pub is_disk_copied: bool,
+    /// They skip recovery. This process's previous binary must have returned them from
+    /// [`crate::Host::list_continuable_replicas`] within [`crate::MAX_CONTINUATION_GAP`].
+    pub continued_replicas: BTreeSet<ShardId>,
     /// Worker 0 is part of the host. If there are others, they share the kernel shards. A real node
     /// has at least 2, so that no delivery delays the host's heartbeats.
     pub worker_count: usize,
@@ -61,6 +68,7 @@ impl HostConfig {
             has_lost_store: false,
             has_bootstrap_permit: false,
             is_disk_copied: false,
+            continued_replicas: BTreeSet::new(),
             worker_count: 1,
             pipeline_depth: 2,
             read_thread_cpu_time: || Duration::ZERO,

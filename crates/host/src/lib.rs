@@ -47,3 +47,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(150);
 const fn count_ticks(duration: Duration) -> u32 {
     duration.as_millis().div_ceil(TICK_INTERVAL.as_millis()) as u32
 }
+
+/// Two such gaps together are shorter than the pause that counts as a restart.
+pub const MAX_CONTINUATION_GAP: Duration =
+    vatwork_types::recovery::LEASE_DURATION.checked_div(2).expect("the divisor is not zero");

@@ -36,7 +36,7 @@ pub enum PacketError {
     DuplicateNode(NodeId),
 }
 
-/// The first two bytes of a packet, in every version.
+/// The first two bytes of a packet, in every version. Alone, they announce the cluster version.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PacketVersions {
     /// The packet's format: the cluster version as its sender knows it.

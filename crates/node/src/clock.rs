@@ -72,7 +72,7 @@ impl Clock {
 }
 
 /// Unlike `Instant`, it counts the time for which the machine is suspended, so a lease expires then too.
-fn read_boot_time() -> Duration {
+pub(crate) fn read_boot_time() -> Duration {
     #[cfg(target_os = "linux")]
     let clock = ClockId::Boottime;
     #[cfg(not(target_os = "linux"))]

@@ -14,6 +14,7 @@ use crate::{
     markers::Markers,
     peer::read_packet_cost,
     store::{Store, StorePart, check_old_modules},
+    switch::continuation::list_continued_replicas,
     threads::{
         event::Event,
         movable_host::MovableHost,
@@ -47,6 +48,7 @@ pub(crate) fn start_host(
             seeds,
             has_bootstrap_permit: markers.has_bootstrap_permit,
             is_disk_copied: markers.is_disk_copied,
+            continued_replicas: list_continued_replicas(),
             ..build_host_config(config, cluster, &store)
         };
         let events = context.events.clone();
@@ -55,6 +57,7 @@ pub(crate) fn start_host(
             HostConfig { read_thread_cpu_time: read_event_loop_cpu_time, ..host_config.clone() };
         match MovableHost::new(loop_config, stores, modules.clone(), context.clock.read_time()) {
             Ok(host) => break (host, host_config, store),
+            Err(StartError::OutdatedBuild(error)) => return Err(error.into()),
             Err(error) => {
                 let Some(part) = find_unusable_part(&error) else { return Err(error.into()) };
                 tracing::error!(%error, "discarding an unusable part of the store");

@@ -14,6 +14,7 @@ mod restart;
 mod signals;
 mod startup;
 mod store;
+mod switch;
 mod threads;
 mod tls;
 
@@ -27,9 +28,9 @@ pub use config::{
 pub use markers::write_bootstrap_permit;
 pub use peer::handshake::{Handshake, HandshakeError};
 pub use process::{find_directory_owner, raise_file_limit};
-pub use restart::exit_with_supervisor;
 pub use startup::run_node;
 pub use store::STORE_DIRECTORY_NAME;
+pub use switch::prepare_switch;
 pub use tls::{
     create_client_tls_config, create_crypto_provider, load_recovery_token, verify_node_certificate,
 };

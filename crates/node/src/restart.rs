@@ -1,10 +1,11 @@
-//! Replaces the process with a new run of the same command, so that a repair needs no supervisor.
+//! Replaces the process with a new run of the same command, so that neither a repair nor a switch of
+//! binaries needs a supervisor.
 
 use std::{
     env,
-    io::Read,
+    io::{self, Read},
     os::unix::process::CommandExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::Command,
     sync::{
         LazyLock,
@@ -17,6 +18,7 @@ use vatwork_storage::rocks::{exit_immediately, set_damage_handler};
 
 use crate::monitoring::logging::flush_log;
 use crate::signals::is_shutdown_requested;
+use crate::switch::continuation::{CONTINUATION_VARIABLE, Continuation};
 
 /// Both variables pass state from one run to the next, and are not settings.
 const RESTART_COUNT_VARIABLE: &str = "VATWORK_INTERNAL_RESTART_COUNT";
@@ -31,12 +33,12 @@ static IS_DETACHED: AtomicBool = AtomicBool::new(false);
 
 /// Exits the process if standard input ends before its first byte. A launcher holds the other end
 /// of the pipe, and writes a byte to let the node outlive it.
-pub fn exit_with_supervisor() {
+pub(crate) fn exit_with_supervisor() {
     if env::var_os(DETACHED_VARIABLE).is_some() {
         return;
     }
     std::thread::spawn(|| {
-        if std::io::stdin().read_exact(&mut [0]).is_err() {
+        if io::stdin().read_exact(&mut [0]).is_err() {
             tracing::warn!("stopping because the supervising process has exited");
             flush_log();
             exit_immediately(1);
@@ -65,14 +67,28 @@ pub(crate) fn restart_process() {
     tracing::warn!("restarting to repair the store");
     // On Linux the path ends with " (deleted)" once another build has been installed.
     let program = env::current_exe().ok().filter(|path| path.exists());
-    let mut command = Command::new(program.unwrap_or_else(|| PathBuf::from("/proc/self/exe")));
+    let program = program.unwrap_or_else(|| PathBuf::from("/proc/self/exe"));
+    let error = execute_program(&program, restart_count + 1, None);
+    tracing::error!(%error, "cannot restart");
+}
+
+/// Replaces the process by `program` with the same arguments.
+pub(crate) fn execute_program(
+    program: &Path,
+    restart_count: u32,
+    continuation: Option<&Continuation>,
+) -> io::Error {
+    let mut command = Command::new(program);
     let mut arguments = env::args_os();
     command.arg0(arguments.next().unwrap_or_default()).args(arguments);
-    command.env(RESTART_COUNT_VARIABLE, (restart_count + 1).to_string());
+    command.env(RESTART_COUNT_VARIABLE, restart_count.to_string());
+    match continuation {
+        Some(continuation) => command.env(CONTINUATION_VARIABLE, continuation.to_json()),
+        None => command.env_remove(CONTINUATION_VARIABLE),
+    };
     if IS_DETACHED.load(Ordering::Relaxed) {
         command.env(DETACHED_VARIABLE, "1");
     }
     flush_log();
-    let error = command.exec();
-    tracing::error!(%error, "cannot restart");
+    command.exec()
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use socket2::SockRef;
 use tokio::{net::TcpListener, sync::oneshot};
-use vatwork_engine::CodeCache;
 use vatwork_gateway::Gateway;
 use vatwork_host::BuildFormats;
 use vatwork_types::status::Installation;
@@ -25,9 +24,13 @@ use crate::{
     },
     peer::{Authenticator, PeerLinks},
     process::{DirectoryLock, compute_connection_limits, raise_file_limit},
-    restart::{restart_on_damage, restart_process},
+    restart::{exit_with_supervisor, restart_on_damage, restart_process},
     signals::{is_shutdown_requested, watch_signals},
     store::Scrubber,
+    switch::{
+        StagingMonitor, continuation::Continuation, delete_superseded_binaries,
+        execute_later_binary, switch_outdated_build,
+    },
     threads::{
         disk_monitor::start_disk_monitor,
         event::{Event, EventSender, create_event_queue},
@@ -46,11 +49,18 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 const LISTEN_BACKLOG: i32 = 16_384;
 
 /// Runs a node on the calling thread until SIGTERM or SIGINT. Call it at most once per process.
-pub fn run_node(config: &NodeConfig, formats: BuildFormats) -> Result<()> {
+/// With `is_supervised`, the node exits if standard input ends before its first byte.
+pub fn run_node(config: &NodeConfig, formats: BuildFormats, is_supervised: bool) -> Result<()> {
+    execute_later_binary(&config.data_dir, formats.newest_version, None)?;
+    if is_supervised {
+        exit_with_supervisor();
+    }
     let cluster = ClusterFile::load(&config.cluster_file)?;
     let tls = TlsConfigs::load(config)?;
     install_logger(config.log_level, config.log_format);
-    let result = run_until_stopped(config, &cluster, tls, formats);
+    let mut continuation = None;
+    let result = run_until_stopped(config, &cluster, tls, formats, &mut continuation)
+        .or_else(|error| switch_outdated_build(&config.data_dir, error, continuation.as_ref()));
     flush_log();
     result
 }
@@ -60,10 +70,12 @@ fn run_until_stopped(
     cluster: &ClusterFile,
     tls: TlsConfigs,
     formats: BuildFormats,
+    continuation: &mut Option<Continuation>,
 ) -> Result<()> {
     raise_file_limit();
     restart_on_damage();
     let _lock = DirectoryLock::acquire(&config.data_dir)?;
+    delete_superseded_binaries(&config.data_dir, formats.newest_version);
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
@@ -78,6 +90,8 @@ fn run_until_stopped(
         };
     let LoopDriver { runtime, mut event_loop } =
         *shared_loop.run_on_main_thread(Box::new(LoopDriver { runtime, event_loop }));
+    let shards = event_loop.host.list_continuable_replicas(event_loop.clock.read_time());
+    *continuation = Some(Continuation::new(shards));
     let result = runtime.block_on(event_loop.close_connections());
     // The sockets close first, so that peers and clients do not wait while the store is flushed.
     drop(gateway_threads);
@@ -123,8 +137,7 @@ async fn start_node(
     };
     let authenticator = Arc::new(Authenticator::new(identity, &tls));
     let code_client = Arc::new(CodeClient::new(authenticator.clone()));
-    let (code_directory, core_count) = (config.data_dir.join("code"), config.core_count.into());
-    let code_cache = Arc::new(CodeCache::new(code_directory, code_client.clone(), core_count));
+    let code_cache = Arc::new(config.create_code_cache(code_client.clone()));
     let code_server = CodeServer::new(code_cache.clone(), code_client.clone());
     let learned_seeds = LearnedSeeds::load(config, cluster)?;
     let markers = Markers::load(&config.data_dir)?;
@@ -145,6 +158,12 @@ async fn start_node(
     let (scrub_rate, events_sender) =
         (u64::from(config.scrub_mib_per_s.get()) << 20, sender.clone());
     let set_repair = Box::new(move |shards| events_sender.send(Event::StoreDamage(shards)));
+    let staging_monitor = StagingMonitor::start(
+        &config.data_dir,
+        store.create_module_reader(),
+        code_cache.clone(),
+        sender.clone(),
+    )?;
     let scrubber = Scrubber::start(&store, code_cache, scrub_rate, set_repair)?;
 
     // Until the node can answer, a refused connection makes peers and clients use other nodes.
@@ -157,6 +176,7 @@ async fn start_node(
     let installation = Installation {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         certificate_expiry_unix_s: tls.expiry.as_secs(),
+        staged_binary: None,
     };
     let gateway_threads: Vec<_> =
         (0..config.gateway_thread_count).map(GatewayThread::start).collect::<Result<_, _>>()?;
@@ -165,6 +185,7 @@ async fn start_node(
         host,
         workers,
         scrubber,
+        _staging_monitor: staging_monitor,
         store,
         links,
         code_client,

@@ -25,14 +25,16 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatwork_host::Stores;
+use vatwork_kernel::visit_stored_modules;
 use vatwork_storage::{
     BufferedState, LogStore, StateStore,
     rocks::{OpenError, OpenMode, RocksState, StateOptions},
     segmented_log::{DEFAULT_SEGMENT_BYTES, SegmentedLog, delete_synced_position},
 };
-use vatwork_types::{NodeId, ShardId, format::FormatVersion};
+use vatwork_types::{NodeId, ShardId, abi::ModuleHash, format::FormatVersion};
 
 pub(crate) use self::old_modules::check_old_modules;
 use self::replacement::{Salvage, build_successor, install_successor, list_preserved_stores};
@@ -68,6 +70,8 @@ pub(crate) enum StorePart {
     Replica(ShardId),
     Metadata,
 }
+
+pub(crate) type ModuleReader = Box<dyn Fn(&mut dyn FnMut(ModuleHash, Bytes)) + Send>;
 
 pub(crate) struct Store {
     state: Arc<BufferedState>,
@@ -171,6 +175,16 @@ impl Store {
         build_successor(&self.data_directory, self.header, self.options, Some(&salvage))
     }
 
+    /// The result reads the modules of this node's replicas. It must be dropped before the store.
+    pub(crate) fn create_module_reader(&self) -> ModuleReader {
+        let (database, state) = (self.database.clone(), self.state.clone());
+        Box::new(move |visit| {
+            for shard in database.list_shards().into_iter().filter(|&id| id != ShardId::CONTROL) {
+                visit_stored_modules(&*state.create_reader(shard), &mut *visit);
+            }
+        })
+    }
+
     pub(crate) fn estimate_compaction_bytes(&self) -> u64 {
         self.database.estimate_compaction_bytes()
     }
@@ -229,7 +243,6 @@ fn write_header(directory: &Path, header: &StoreHeader) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
     use vatwork_storage::{AppliedState, LogRecord};
     use vatwork_types::state::{Write, WriteSet};
 

@@ -254,6 +254,14 @@ impl Replicator {
         }
     }
 
+    /// For a replica that has just been opened. The caller must know that it was not recovering when it
+    /// was closed, and that its disk is unchanged since.
+    pub fn skip_recovery(&mut self, now: MonotonicTime, shard: ShardId) {
+        if let Some((replica, environment)) = self.get_replica_mut(now, shard) {
+            replica.skip_recovery(environment);
+        }
+    }
+
     /// Ends the wait for recovery answers, on the operator's word that the disk was not rolled
     /// back. If it was, committed entries can be lost. Returns false if there was no such wait.
     pub fn vouch_for_disk(

@@ -9,6 +9,7 @@ use vatwork_abi::ModuleHash;
 use crate::{
     ComponentId, NodeId, ShardId, TokenId,
     cluster_map::{ClusterMap, TokenRecord},
+    format::FormatVersion,
     recovery::{NodeRemoval, RecoveryPlan, RecoveryTicket},
     request::{Principal, RequestError, Response},
     rollout::{RolloutRequest, RolloutResponse},
@@ -188,6 +189,11 @@ pub enum ControlRequest {
     SetShardDraining {
         shard: ShardId,
         is_draining: bool,
+    },
+    /// Raises the cluster version to `version`, so that each node switches to its staged binary. A
+    /// `Conflict` unless every node is up and has a binary of that version.
+    RaiseVersion {
+        version: FormatVersion,
     },
     /// Makes later spawns with `tag` get `module`, which must be in the registry. `None` deletes the tag.
     SetModuleTag {

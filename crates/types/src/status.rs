@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     NodeId, ShardId,
     cluster_map::{ClusterMap, ShardPlacement},
+    format::FormatVersion,
     inspect::ShardStatistics,
     latency::LatencyHistogram,
     progress::Stall,
@@ -93,6 +94,26 @@ pub struct Installation {
     pub version: String,
     /// The earliest in the node's certificate chain, its authority included. Later connections to the node fail.
     pub certificate_expiry_unix_s: u64,
+    #[serde(default)]
+    pub staged_binary: Option<StagedBinary>,
+}
+
+/// The binary to which `vatwork cluster upgrade` would switch a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StagedBinary {
+    Verifying,
+    Refused { reason: String },
+    Ready { release: String, newest_version: FormatVersion },
+}
+
+impl StagedBinary {
+    pub fn get_version(&self) -> Option<FormatVersion> {
+        match *self {
+            Self::Ready { newest_version, .. } => Some(newest_version),
+            Self::Verifying | Self::Refused { .. } => None,
+        }
+    }
 }
 
 /// Totals since the process started.

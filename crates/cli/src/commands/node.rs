@@ -4,7 +4,7 @@ use std::{fs::DirBuilder, os::unix::fs::DirBuilderExt, path::PathBuf};
 
 use anyhow::ensure;
 use vatwork_node::{
-    BuildFormats, ClusterFile, NodeConfig, NodeSettings, exit_with_supervisor, run_node,
+    BuildFormats, ClusterFile, NodeConfig, NodeSettings, prepare_switch, run_node,
     write_bootstrap_permit,
 };
 
@@ -36,6 +36,9 @@ pub struct RunArguments {
     /// Exit if standard input ends before its first byte
     #[arg(long, hide = true)]
     supervised: bool,
+    /// Only check the settings and compile modules, for the running node that has staged this binary
+    #[arg(long, hide = true)]
+    prepare_switch: bool,
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -63,8 +66,9 @@ pub fn run_with_formats(command: Command, formats: BuildFormats) -> anyhow::Resu
         Command::Run(arguments) => arguments,
         Command::Bootstrap(arguments) => return permit_bootstrap(*arguments),
     };
-    if arguments.supervised {
-        exit_with_supervisor();
+    let config = NodeConfig::load(arguments.config.as_deref(), arguments.settings)?;
+    if arguments.prepare_switch {
+        return prepare_switch(&config, formats);
     }
-    run_node(&NodeConfig::load(arguments.config.as_deref(), arguments.settings)?, formats)
+    run_node(&config, formats, arguments.supervised)
 }

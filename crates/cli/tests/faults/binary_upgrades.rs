@@ -1,4 +1,4 @@
-//! Replacing the binary by [the next build](next_build.rs), one node at a time.
+//! Replacing the binary by [the next build](next_build.rs), one node at a time or in one switch.
 
 use std::{
     fs,
@@ -9,7 +9,7 @@ use std::{
     thread,
 };
 
-use vatwork_types::{NodeId, format::FormatVersion};
+use vatwork_types::{NodeId, ShardId, control::ControlRequest, format::FormatVersion};
 
 use crate::fixture::Fixture;
 
@@ -50,13 +50,21 @@ fn switch_builds_in_turn(fixture: &Fixture, nodes: &[u32], build: impl AsRef<Pat
 
 /// Returns the standard output. `arguments` is split at spaces.
 fn run_command(config_path: &Path, arguments: &str) -> String {
+    try_command(config_path, arguments).unwrap()
+}
+
+/// A failure yields both output streams.
+fn try_command(config_path: &Path, arguments: &str) -> Result<String, String> {
     let mut command = Command::new(CURRENT_BUILD);
-    let output =
-        command.args(arguments.split(' ')).arg("--config").arg(config_path).output().unwrap();
+    let output = command
+        .args(arguments.split_whitespace())
+        .arg("--config")
+        .arg(config_path)
+        .output()
+        .unwrap();
     let [stdout, stderr] =
         [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
-    assert!(output.status.success(), "{stdout}\n{stderr}");
-    stdout.into_owned()
+    output.status.success().then(|| stdout.to_string()).ok_or(format!("{stdout}\n{stderr}"))
 }
 
 fn read_log(fixture: &Fixture, node: u32) -> String {
@@ -173,5 +181,94 @@ fn rise_of_the_version_survives_kills_during_the_migration() {
     let totals: Vec<u64> =
         serde_json::from_str(&run_command(&config_path, "call ledger list_totals")).unwrap();
     assert!(totals.into_iter().eq(0..50_000));
+    fixture.verify_history();
+}
+
+fn get_staged_path(fixture: &Fixture, node: u32) -> PathBuf {
+    fixture.cluster.get_node_directory(NodeId(node)).join("vatwork.staged")
+}
+
+/// `build` is copied by another process, so that no child of this one inherits a writable descriptor.
+fn stage_build(fixture: &Fixture, node: u32, build: impl AsRef<Path>) {
+    let path = get_staged_path(fixture, node);
+    assert!(Command::new("install").arg(build.as_ref()).arg(path).status().unwrap().success());
+}
+
+fn wait_for_upgrade_text(fixture: &Fixture, arguments: &str, expected: &str) {
+    let config_path = fixture.cluster.get_client_config_path();
+    fixture.wait_until(expected, || {
+        let result = try_command(&config_path, &format!("cluster upgrade {arguments}"));
+        result.unwrap_or_else(|error| error).contains(expected)
+    });
+}
+
+#[test]
+fn staged_binary_replaces_every_node_under_load_although_one_is_killed() {
+    let mut fixture = start_fixture(&[]);
+    let config_path = fixture.cluster.get_client_config_path();
+    let next = FormatVersion(FormatVersion::CURRENT.0 + 1);
+    let control_leader = fixture.find_leader(ShardId::CONTROL);
+    let (leader_pid, victim) = (fixture.cluster.get_pid(control_leader), control_leader.0 % 3 + 1);
+    run_beside_checked_load(&config_path, || {
+        (1..=3).for_each(|node| stage_build(&fixture, node, get_next_build()));
+        wait_for_upgrade_text(&fixture, "--dry-run", "Every node is ready");
+        assert_eq!(fixture.fetch_cluster_map().format.version, FormatVersion::CURRENT);
+        fixture.upgrade_during(20, |fixture| {
+            // The victim misses the rise, unless the control group first notices that it has stopped.
+            fixture.wait_until("the version rises", || {
+                fixture.cluster.pause_node(NodeId(victim)).unwrap();
+                let result = fixture.send_control(ControlRequest::RaiseVersion { version: next });
+                if result.is_err() {
+                    fixture.cluster.resume_node(NodeId(victim)).unwrap();
+                    wait_for_upgrade_text(fixture, "--dry-run", "Every node is ready");
+                }
+                result.is_ok()
+            });
+            fixture.cluster.kill_node(NodeId(victim)).unwrap();
+            assert!(get_staged_path(fixture, victim).exists());
+            fixture.wait_for_progress();
+            fixture.cluster.start_node(NodeId(victim)).unwrap();
+            fixture.wait_until_healthy();
+        });
+    });
+    assert_eq!(fixture.fetch_cluster_map().format.version, next);
+    assert_eq!(fixture.cluster.get_pid(control_leader), leader_pid);
+
+    // The old binary is still installed, and executes the new one.
+    let active_path = get_staged_path(&fixture, 1).with_extension(format!("format-{next}"));
+    fixture.cluster.kill_node(NodeId(1)).unwrap();
+    fixture.cluster.start_node(NodeId(1)).unwrap();
+    fixture.wait_until_healthy();
+    assert!(active_path.exists());
+    switch_builds_in_turn(&fixture, &[1], get_next_build());
+    assert!(!active_path.exists());
+    fixture.verify_history();
+}
+
+#[test]
+fn switch_is_refused_until_every_node_has_verified_a_later_binary() {
+    let fixture = start_fixture(&[]);
+    let config_path = fixture.cluster.get_client_config_path();
+    let next = FormatVersion(FormatVersion::CURRENT.0 + 1);
+    stage_build(&fixture, 1, get_next_build());
+    stage_build(&fixture, 2, CURRENT_BUILD);
+    fs::write(get_staged_path(&fixture, 3), "not executable").unwrap();
+    wait_for_upgrade_text(&fixture, "", "node=2: release");
+    wait_for_upgrade_text(&fixture, "", "node=3: cannot execute");
+    stage_build(&fixture, 2, get_next_build());
+    stage_build(&fixture, 3, "/bin/true");
+    wait_for_upgrade_text(&fixture, "", "is not a Vatwork binary");
+    assert!(fixture.send_control(ControlRequest::RaiseVersion { version: next }).is_err());
+    assert_eq!(fixture.fetch_cluster_map().format.version, FormatVersion::CURRENT);
+
+    let code_directory = get_staged_path(&fixture, 3).with_file_name("code");
+    fs::remove_dir_all(&code_directory).unwrap();
+    stage_build(&fixture, 3, get_next_build());
+    wait_for_upgrade_text(&fixture, "--dry-run", "Every node is ready");
+    assert_eq!(fs::read_dir(code_directory).unwrap().count(), 1);
+    let output = run_command(&config_path, "cluster upgrade --timeout 120");
+    assert!(output.contains(&format!("The cluster version is {next}")), "{output}");
+    assert!((1..=3).all(|node| !get_staged_path(&fixture, node).exists()));
+    fixture.wait_until_healthy();
     fixture.verify_history();
 }

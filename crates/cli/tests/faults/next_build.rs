@@ -48,10 +48,16 @@ fn scramble_tables(format: GroupFormat, tables: impl Iterator<Item = u8>) -> Gro
     GroupFormat { conversions, ..format }
 }
 
+/// A copy in a data directory has no version in common with the current build.
+fn is_incompatible() -> bool {
+    std::env::current_exe().unwrap().with_file_name("store").exists()
+}
+
 fn main() -> anyhow::Result<()> {
     let current = BuildFormats::CURRENT;
     let control_tables = (b'a'..=b'z').filter(|&table| [table] != current.control_rows.version_key);
     let formats = BuildFormats {
+        oldest_version: if is_incompatible() { NEXT_VERSION } else { current.oldest_version },
         newest_version: NEXT_VERSION,
         shard_rows: scramble_tables(current.shard_rows, FIRST_CONVERTED_SHARD_TABLE..64),
         control_rows: scramble_tables(current.control_rows, control_tables),

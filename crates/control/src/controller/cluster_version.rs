@@ -1,8 +1,34 @@
-//! Raises the cluster version once the build of every node supports a later one.
+//! Raises the cluster version once the build of every node supports a later one, or on request once
+//! every node has staged such a build.
 
-use vatwork_types::{NodeId, control::ControlResponse, format::FormatVersion};
+use std::{collections::BTreeMap, time::Duration};
+
+use vatwork_types::{
+    MonotonicTime, NodeId, control::ControlResponse, format::FormatVersion, request::RequestError,
+};
 
 use super::{Controller, RequestContext};
+use crate::NodeReport;
+
+/// A node repeats its report several times in this period, for as long as it has a staged binary.
+const STAGED_VERSION_LIFETIME: Duration = Duration::from_secs(3);
+
+/// The version of each node's staged binary, and when its report expires.
+#[derive(Default)]
+pub(super) struct StagedVersions(BTreeMap<NodeId, (FormatVersion, MonotonicTime)>);
+
+impl StagedVersions {
+    pub(super) fn record_report(&mut self, now: MonotonicTime, report: &NodeReport) {
+        match report.staged_version {
+            Some(version) => self.0.insert(report.node, (version, now + STAGED_VERSION_LIFETIME)),
+            None => self.0.remove(&report.node),
+        };
+    }
+
+    fn get_version(&self, now: MonotonicTime, node: NodeId) -> Option<FormatVersion> {
+        self.0.get(&node).filter(|(_, expiry)| now < *expiry).map(|&(version, _)| version)
+    }
+}
 
 impl Controller {
     /// A node that reports no version is starting, possibly with an older build than before.
@@ -30,6 +56,35 @@ impl Controller {
         }
         let version = format.version;
         format.upgraded_nodes.retain(|node, newest| *newest > version && nodes.contains_key(node));
+    }
+
+    pub(super) fn switch_version(
+        &mut self,
+        context: RequestContext,
+        version: FormatVersion,
+    ) -> Result<(), RequestError> {
+        let (map, now) = (&self.map, context.now.monotonic);
+        if version <= map.format.version {
+            return Ok(());
+        }
+        if map.format.is_held {
+            return Err(RequestError::Conflict { message: "the version is held".to_owned() });
+        }
+        let is_ready = |node: NodeId| {
+            let staged_version = self.staged_versions.get_version(now, node);
+            !map.down_nodes.contains(&node)
+                && staged_version.unwrap_or(map.format.get_newest_version(node)) == version
+        };
+        if let Some(node) = map.nodes.keys().find(|&&node| !is_ready(node)) {
+            let message = format!(
+                "node={node} is down, or has reported no binary of format_version={version}"
+            );
+            return Err(RequestError::Conflict { message });
+        }
+        self.record_map_change(context, format!("raise cluster_version={version}"));
+        self.map.format.version = version;
+        self.raise_version();
+        Ok(())
     }
 
     pub(super) fn hold_version(

@@ -71,6 +71,7 @@ pub struct Controller {
     reports: BTreeMap<NodeId, NodeReport>,
     /// The latest report of a node that waits for `AdmitSecondNode`.
     waiting_node: Option<NodeReport>,
+    staged_versions: cluster_version::StagedVersions,
     /// `AddShard` requests whose shard has no leader yet.
     shard_waiters: BTreeMap<ReplyAddress, ShardId>,
     health: NodeHealth,
@@ -137,6 +138,7 @@ impl Controller {
             outputs: Vec::new(),
             reports: BTreeMap::new(),
             waiting_node: None,
+            staged_versions: Default::default(),
             shard_waiters: BTreeMap::new(),
             health,
             links: LinkHealth::default(),
@@ -191,6 +193,7 @@ impl Controller {
             }
             self.rate_deadline.get_or_insert(now + RATE_COLLECTION_DURATION);
         }
+        self.staged_versions.record_report(now, &report);
         self.reports.insert(report.node, report);
         self.needs_planning = true;
     }
@@ -305,6 +308,7 @@ impl Controller {
             ControlRequest::SetModuleTag { tag, module } => {
                 self.set_module_tag(context, &tag, module)?
             }
+            ControlRequest::RaiseVersion { version } => self.switch_version(context, version)?,
             ControlRequest::AdmitSecondNode => self.admit_second_node(context)?,
             ControlRequest::GetClusterMap
             | ControlRequest::VouchForDisk { .. }

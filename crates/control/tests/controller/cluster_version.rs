@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatwork_types::{NodeId, control::ControlRequest, format::FormatVersion};
+use vatwork_types::{NodeId, control::ControlRequest, format::FormatVersion, request::Response};
 
 use crate::fixture::{Fixture, create_bootstrap};
 
@@ -53,4 +53,31 @@ fn held_version_rises_only_after_its_release() {
     (1..=3).for_each(|node| assert_eq!(report_version(&mut fixture, node, CURRENT + 1), CURRENT));
     fixture.execute_request(ControlRequest::HoldVersion { is_held: false });
     assert_eq!(fixture.map.format.version.0, CURRENT + 1);
+}
+
+#[test]
+fn switch_needs_a_recent_report_of_the_staged_version_from_every_node() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=3, 3));
+    let version = FormatVersion(CURRENT + 1);
+    let report_staged_version = |fixture: &mut Fixture, node, version| {
+        fixture.send_report(NodeId(node), |report| report.staged_version = version);
+    };
+    let is_switched = |fixture: &mut Fixture| {
+        let response = fixture.execute_request(ControlRequest::RaiseVersion { version });
+        assert_eq!(response == Response::Done, fixture.map.format.version == version);
+        response == Response::Done
+    };
+    (1..=3).for_each(|node| report_staged_version(&mut fixture, node, Some(version)));
+    fixture.run_for(Duration::from_secs(4));
+    assert!(!is_switched(&mut fixture));
+    for last_version in [None, Some(FormatVersion(CURRENT + 2))] {
+        (1..=3).for_each(|node| report_staged_version(&mut fixture, node, Some(version)));
+        report_staged_version(&mut fixture, 3, last_version);
+        assert!(!is_switched(&mut fixture));
+    }
+    for is_held in [true, false] {
+        fixture.execute_request(ControlRequest::HoldVersion { is_held });
+        (1..=3).for_each(|node| report_staged_version(&mut fixture, node, Some(version)));
+        assert_eq!(is_switched(&mut fixture), !is_held);
+    }
 }

@@ -128,6 +128,13 @@ impl CodeCache {
         Ok(artifact)
     }
 
+    /// Returns once the machine code of the module `wasm` is on disk, or says why it is invalid.
+    pub fn store_module(&self, wasm: &[u8]) -> Result<(), String> {
+        let result = crate::linking::link_module(wasm, Some(self));
+        self.writer.wait_until_idle();
+        result.map(drop).map_err(|error| error.to_string())
+    }
+
     pub fn list_files(&self) -> Vec<PathBuf> {
         self.files.list_paths()
     }

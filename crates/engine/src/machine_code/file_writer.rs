@@ -54,7 +54,6 @@ impl FileWriter {
         }
     }
 
-    #[cfg(test)]
     pub fn wait_until_idle(&self) {
         while self.queued_bytes.load(SeqCst) > 0 {
             thread::sleep(std::time::Duration::from_millis(1));

@@ -15,12 +15,12 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use vatwork_types::{
-    MonotonicTime, NodeId, Now,
+    MonotonicTime, NodeId, Now, ShardId,
     recovery::{LEASE_DURATION, LeaseQuorums},
 };
 
 use super::Host;
-use crate::{count_ticks, wire::PeerMessage, worker::Command};
+use crate::{MAX_CONTINUATION_GAP, count_ticks, wire::PeerMessage, worker::Command};
 
 /// A node of the control group asks for a quorum once less than this remains.
 const CONTROL_RENEWAL_THRESHOLD: Duration = Duration::from_secs(18);
@@ -113,7 +113,9 @@ impl Host {
     /// Treats a pause of a whole lease as a restart. The node may have been declared lost meanwhile,
     /// together with a lease quorum, so each replica needs an answer from every voter of its group.
     pub(super) fn detect_pause(&mut self, now: Now) {
-        let previous_time = self.lease.last_tick_time.replace(now.monotonic);
+        let continuation_time =
+            (!self.config.continued_replicas.is_empty()).then_some(self.start_time);
+        let previous_time = self.lease.last_tick_time.replace(now.monotonic).or(continuation_time);
         let duration = previous_time.map(|time| now.monotonic.duration_since(time));
         if let Some(duration) = duration.filter(|&duration| duration >= LEASE_DURATION) {
             tracing::warn!(
@@ -125,6 +127,17 @@ impl Host {
             self.workers.broadcast_command(now, || Command::RestartRecoveries);
             self.resend_possible_members(now);
         }
+    }
+
+    /// The replicas that have forgotten nothing, and are not recovering. After a pause, the workers'
+    /// summaries may not show the recovery yet.
+    pub fn list_continuable_replicas(&self, now: Now) -> BTreeSet<ShardId> {
+        let is_recent = |time| now.monotonic.duration_since(time) < MAX_CONTINUATION_GAP;
+        let is_continuous =
+            self.lease.pause_count == 0 && self.lease.last_tick_time.is_some_and(is_recent);
+        let replicas = self.workers.get_summary().replicas.into_iter();
+        let replicas = replicas.filter(|replica| is_continuous && replica.waiting_for.is_none());
+        replicas.map(|replica| replica.shard).collect()
     }
 
     pub(super) fn handle_lease_tick(&mut self, now: Now) {

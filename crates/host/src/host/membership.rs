@@ -235,7 +235,9 @@ impl Host {
             })
             .collect();
         let newest_version = self.config.formats.newest_version;
+        let staged_version = self.staged_version.filter(|version| *version > newest_version);
         if unreachable_peers.is_empty()
+            && staged_version.is_none()
             && map.format.get_newest_version(node) == newest_version
             && memberships.is_empty()
             && delivery_rates.is_empty()
@@ -251,6 +253,7 @@ impl Host {
             memberships,
             delivery_rates,
             newest_version: Some(newest_version),
+            staged_version,
         };
         self.route_input(now, ShardId::CONTROL, LeaderInput::Report(Box::new(report)));
     }

@@ -31,6 +31,7 @@ use vatwork_types::{
     DiskSpace, MonotonicTime, NodeId, Now, ShardId,
     cluster_map::ClusterMap,
     engine::Engine,
+    format::FormatVersion,
     request::{ReplyAddress, Response},
     status::NodeCounters,
 };
@@ -56,7 +57,7 @@ use crate::{
 /// What the driver must do after a turn, in the order of the fields.
 #[derive(Default)]
 pub struct Outputs {
-    /// The process must exit, and ignore the other fields.
+    /// The process must send `packets`, ignore the other fields, and exit.
     pub outdated_build: Option<OutdatedBuild>,
     /// Present once the node has a map that it may act on, and after each change.
     pub cluster_map: Option<Arc<ClusterMap>>,
@@ -109,6 +110,7 @@ pub struct Host {
     /// No other map is requested before this time, unless the requested one arrives.
     map_request_deadline: MonotonicTime,
     is_report_due: bool,
+    staged_version: Option<FormatVersion>,
     /// Whether the node has been ready since its start.
     has_been_ready: bool,
     /// Until then, a peer that shares a group with this node counts as compiling.
@@ -167,6 +169,7 @@ impl Host {
             gossip_neighbours: BTreeSet::new(),
             map_request_deadline: now.monotonic,
             is_report_due: false,
+            staged_version: None,
             has_been_ready: false,
             peer_compilation_deadline: now.monotonic,
             has_announced_compilation: false,
@@ -202,7 +205,7 @@ impl Host {
             self.refuse_removed_packet(from, &packet);
             return Ok(());
         }
-        if !self.negotiate_version(now, from, postcard::from_bytes(&packet)?)? {
+        if !self.negotiate_version(now, from, &packet)? {
             return Ok(());
         }
         let (header, payload) = decode_header(&packet)?;
@@ -285,6 +288,7 @@ impl Host {
             // Liveness is per node, so only silence makes the stalled worker's groups fail over.
             self.outputs.packets.clear();
         }
+        self.announce_unsupported_version();
         self.outputs.worker_inputs = self.workers.take_thread_inputs();
         self.counters.turn_count += 1;
         for (_, packet) in &self.outputs.packets {

@@ -199,6 +199,9 @@ impl Worker {
                 self.replicator
                     .open_replica(now.monotonic, shard)
                     .expect("the host has checked the replica");
+                if self.config.continued_replicas.contains(&shard) {
+                    self.replicator.skip_recovery(now.monotonic, shard);
+                }
                 self.replicator.set_possible_members(
                     now.monotonic,
                     shard,

@@ -8,10 +8,12 @@ use std::{
     io,
     num::{NonZeroU8, NonZeroU16, NonZeroU32},
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use vatwork_engine::{CodeCache, CodeSource};
 use vatwork_types::NodeId;
 
 use crate::{Address, Member, SeedList};
@@ -196,6 +198,10 @@ impl NodeSettings {
 }
 
 impl NodeConfig {
+    pub(crate) fn create_code_cache(&self, source: Arc<dyn CodeSource>) -> CodeCache {
+        CodeCache::new(self.data_dir.join("code"), source, self.core_count.into())
+    }
+
     /// Combines `flags`, `config_file` and the defaults, in that order of precedence.
     pub fn load(config_file: Option<&Path>, flags: NodeSettings) -> Result<Self, ConfigError> {
         let Some(path) = config_file else { return flags.resolve_config(NodeSettings::default()) };

@@ -3,8 +3,8 @@
 //! They precede TLS, so that a node of another cluster or protocol version gets a precise error
 //! instead of a certificate failure. They grant nothing: the TLS handshake then proves `sender`.
 //!
-//! Each side checks that the other's newest version is one that it can speak or a later one, so a
-//! connection needs a common version. Each packet then names its own.
+//! Each side checks that the other's newest version can take part in a [switch](crate::switch). Each
+//! packet then names its own version.
 
 use serde::{Deserialize, Serialize};
 use vatwork_types::{NodeId, format::FormatVersion};
@@ -37,7 +37,7 @@ pub enum HandshakeError {
     #[error(
         "peer has format_version={version}, but this build speaks none before {}; stop every node \
          before this upgrade",
-        FormatVersion::OLDEST_WRITABLE
+        FormatVersion::FIRST_SWITCHABLE
     )]
     UnsupportedVersion { version: FormatVersion },
 }
@@ -64,7 +64,7 @@ impl Handshake {
             return Err(HandshakeError::UnknownProtocol);
         }
         let newest_version = encoded.newest_version;
-        if newest_version < FormatVersion::OLDEST_WRITABLE {
+        if newest_version < FormatVersion::FIRST_SWITCHABLE {
             return Err(HandshakeError::UnsupportedVersion { version: newest_version });
         }
         let sender = NodeId(u32::from_be_bytes(encoded.sender));
@@ -81,7 +81,7 @@ mod tests {
         let mut bytes = *include_bytes!("../../../../formats/v1/handshake.bin");
         let error = HandshakeError::UnsupportedVersion { version: FormatVersion::V1 };
         assert_eq!(Handshake::from_bytes(&bytes), Err(error));
-        for version in [FormatVersion::OLDEST_WRITABLE, FormatVersion(200)] {
+        for version in [FormatVersion::FIRST_SWITCHABLE, FormatVersion(200)] {
             bytes[4] = version.0;
             let handshake = Handshake::from_bytes(&bytes).unwrap();
             assert_eq!((handshake.sender, handshake.newest_version), (NodeId(1), version));

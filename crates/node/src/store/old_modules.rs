@@ -8,15 +8,18 @@ use vatwork_storage::{
     StateStore,
     rocks::{OpenMode, RocksState, StateOptions},
 };
-use vatwork_types::{ShardId, state::StateReader};
+use vatwork_types::{ShardId, format::FormatVersion, state::StateReader};
 
-use super::{FORMAT_VERSION, STORE_DIRECTORY_NAME, read_header};
+use super::{STORE_DIRECTORY_NAME, read_header};
 
 /// Call it before [`super::Store::open`], after which the earlier release cannot open the store.
-/// A store that is missing or damaged passes, because `open` replaces it.
+/// A store that is missing or damaged passes, because `open` replaces it. So does one whose
+/// release verifies its modules with the staged binary, because a switch cannot be refused afterwards.
 pub(crate) fn check_old_modules(data_directory: &Path, options: StateOptions) -> Result<()> {
     let directory = data_directory.join(STORE_DIRECTORY_NAME);
-    if !read_header(&directory).is_ok_and(|header| header.format_version < FORMAT_VERSION) {
+    if !read_header(&directory)
+        .is_ok_and(|header| header.format_version < FormatVersion::FIRST_SWITCHABLE)
+    {
         return Ok(());
     }
     let Ok(state) = RocksState::open(&directory.join("state"), OpenMode::Existing, options) else {

@@ -8,7 +8,10 @@ use std::{collections::BTreeSet, time::Instant};
 use tokio::sync::{mpsc, oneshot};
 use vatwork_gateway::RequestBatch;
 use vatwork_host::WorkerOutput;
-use vatwork_types::{NodeId, ShardId, status::NodeStatus};
+use vatwork_types::{
+    NodeId, ShardId,
+    status::{NodeStatus, StagedBinary},
+};
 
 use crate::peer::{LinkEvent, QueuedPacket};
 
@@ -26,6 +29,7 @@ pub(crate) enum Event {
     DiskMeasured(vatwork_types::DiskSpace),
     /// The argument of `Host::set_store_damage`.
     StoreDamage(Option<BTreeSet<ShardId>>),
+    StagedBinary(Option<StagedBinary>),
     ShutdownRequested,
     /// The process must exit with this error.
     Failed(anyhow::Error),

@@ -17,7 +17,7 @@ use vatwork_gateway::Gateway;
 use vatwork_host::Outputs;
 use vatwork_types::{
     MonotonicTime, Now,
-    status::{Installation, NodeStatus},
+    status::{Installation, NodeStatus, StagedBinary},
 };
 
 use crate::{
@@ -32,6 +32,7 @@ use crate::{
     },
     peer::{LinkEvent, PeerLinks},
     store::{Scrubber, Store},
+    switch::StagingMonitor,
     threads::{
         event::{Event, QueuedEvent},
         inbox::{Inbox, WorkerEvent},
@@ -49,6 +50,7 @@ pub(crate) struct EventLoop {
     pub host: MovableHost,
     pub workers: Vec<WorkerThread>,
     pub scrubber: Scrubber,
+    pub _staging_monitor: StagingMonitor,
     pub store: Store,
     pub links: PeerLinks,
     pub code_client: Arc<CodeClient>,
@@ -118,13 +120,12 @@ impl EventLoop {
 
     /// Lets the last packets and responses leave. Call this once the event loop has finished.
     pub(crate) async fn close_connections(&mut self) -> anyhow::Result<()> {
-        self.progress.failure.take().map_or(Ok(()), Err)?;
         if time::timeout(FLUSH_TIMEOUT, self.links.close_all_links()).await.is_err() {
             tracing::debug!(timeout = ?FLUSH_TIMEOUT, "some packets were not sent before the exit");
         }
         yield_now().await;
         self.gateway.close_connections().await;
-        Ok(())
+        self.progress.failure.take().map_or(Ok(()), Err)
     }
 
     /// Stops every other user of the store.
@@ -251,6 +252,14 @@ impl EventLoop {
                 // This fails only if the client has disconnected.
                 let _ = sender.send(status);
             }
+            Event::StagedBinary(staged_binary) => {
+                if staged_binary != self.installation.staged_binary {
+                    tracing::info!(?staged_binary, "the staged binary has changed");
+                }
+                self.host
+                    .set_staged_version(staged_binary.as_ref().and_then(StagedBinary::get_version));
+                self.installation.staged_binary = staged_binary;
+            }
             Event::ShutdownRequested => {
                 tracing::info!("handing leadership over before the exit");
                 self.host.begin_shutdown(now);
@@ -268,12 +277,15 @@ impl EventLoop {
             idle_peers,
             worker_inputs,
         } = outputs;
+        for (peer, packet) in packets {
+            self.progress.has_unwritten_outputs = true;
+            self.links.send_packet(peer, self.host.get_peer_address(peer), packet);
+        }
         if let Some(error) = outdated_build {
             self.progress.failure = Some(error.into());
             return;
         }
-        self.progress.has_unwritten_outputs |=
-            !(packets.is_empty() && responses.is_empty() && route_resets.is_empty());
+        self.progress.has_unwritten_outputs |= !(responses.is_empty() && route_resets.is_empty());
         if self.markers.is_disk_copied && !self.host.is_disk_copied() {
             self.markers.renew_identity();
         }
@@ -285,9 +297,6 @@ impl EventLoop {
             }
             self.code_client.set_cluster_map(cluster_map.clone());
             self.gateway.set_cluster_map(cluster_map);
-        }
-        for (peer, packet) in packets {
-            self.links.send_packet(peer, self.host.get_peer_address(peer), packet);
         }
         if !responses.is_empty() {
             self.gateway.deliver_responses(responses);

@@ -352,6 +352,14 @@ impl Replica {
         Ok(true)
     }
 
+    /// A log that was repaired while it opened still recovers.
+    pub fn skip_recovery(&mut self, environment: &mut Environment) {
+        if !self.recovery.is_log_incomplete {
+            self.finish_recovery_query(environment);
+            self.schedule_immediate_step();
+        }
+    }
+
     /// Acts on the answers received so far.
     fn finish_recovery_query(&mut self, environment: &mut Environment) {
         let Some(query) = self.recovery.query.take() else { return };

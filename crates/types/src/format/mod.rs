@@ -32,6 +32,9 @@ impl FormatVersion {
     pub const CURRENT: Self = Self::V4;
     /// The oldest version that this build can write and speak.
     pub const OLDEST_WRITABLE: Self = Self::V4;
+    /// Builds since this version switch to a staged binary when a peer tells them the cluster version, so
+    /// every later build accepts their connections.
+    pub const FIRST_SWITCHABLE: Self = Self::V4;
     /// The pins up to this version are frozen.
     pub const LAST_RELEASED: Self = Self::V3;
 

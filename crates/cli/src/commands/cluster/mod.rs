@@ -10,6 +10,7 @@ mod recover;
 mod status;
 mod token_renewal;
 mod up;
+mod upgrade;
 mod version;
 
 #[derive(clap::Subcommand)]
@@ -29,6 +30,8 @@ pub enum Command {
     Status(status::Arguments),
     /// Show the version of the formats that the nodes use, or keep it from rising
     Version(version::Arguments),
+    /// Switch every node to the binary that is staged in its data directory. This cannot be undone
+    Upgrade(upgrade::Arguments),
     /// Move every replica away from a node
     Drain(administration::DrainArguments),
     /// Let a drained node hold replicas again
@@ -62,6 +65,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Certificates(command) => certificates::run(command),
         Command::Status(arguments) => status::run(arguments),
         Command::Version(arguments) => version::run(arguments),
+        Command::Upgrade(arguments) => upgrade::run(arguments),
         Command::Drain(arguments) => administration::run_drain(arguments),
         Command::Undrain(arguments) => administration::run_undrain(arguments),
         Command::Remove(arguments) => administration::run_remove(arguments),
