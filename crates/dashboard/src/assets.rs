@@ -17,7 +17,7 @@ macro_rules! embed_files {
 pub fn build_asset_routes() -> Router {
     let pages = ["", "/"].map(|path| (path, "text/html", include_str!("../web/index.html")));
     let scripts = embed_files!("text/javascript": "api.js", "chart.js", "component-details.js",
-        "component-list.js", "dom.js", "format.js", "main.js", "overview.js", "upgrades.js");
+        "component-list.js", "dom.js", "format.js", "freshness.js", "location.js", "main.js", "overview.js", "rollouts.js", "upgrades.js");
     let files = (pages.into_iter().chain(scripts))
         .chain(embed_files!("text/css": "style.css"))
         .chain(embed_files!("image/svg+xml": "icon.svg"));

@@ -1,4 +1,4 @@
-//! Searches the live components and those with dead letters, and describes single ones.
+//! Searches the live components and those with dead letters.
 
 use std::{
     cmp::Reverse,
@@ -11,10 +11,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::Instant;
-use vatwork_client::{Result, collect_pages};
 use vatwork_types::{
     ComponentId, ShardId,
-    inspect::{ComponentFilter, ComponentStatus, ComponentSummary, ExitFilter, LogRecord},
+    inspect::{ComponentFilter, ComponentStatus, ComponentSummary, ExitFilter},
 };
 
 use crate::{
@@ -27,10 +26,8 @@ const MAX_RESULT_COUNT: usize = 100;
 /// A scan with at most this many matches keeps them all, so narrowing its search or changing the order needs no other.
 const MAX_KEPT_MATCH_COUNT: usize = 10_000;
 const MAX_CACHED_SCAN_COUNT: usize = 4;
-/// Rows of each list in a component's description.
-const MAX_DETAIL_COUNT: usize = 50;
-/// Ends the scan of a log that grows while it is read.
-const MAX_LOG_SCAN_COUNT: usize = 1024;
+/// The digits of a module's hash that the pages show.
+const SHORT_HASH_LENGTH: usize = 12;
 
 /// The latest searches that needed a scan, oldest first.
 #[derive(Default)]
@@ -42,7 +39,7 @@ impl ComponentScans {
         let mut caches = self.0.lock().expect("no holder panics");
         let index = caches.iter().position(|(cached, cache)| {
             cached == search
-                || (search.query.contains(&cached.query)
+                || (search.is_narrower_than(cached)
                     && cache.get_value().is_some_and(|scan| scan.has_all_matches()))
         });
         let entry = index.and_then(|index| caches.remove(index));
@@ -56,18 +53,35 @@ impl ComponentScans {
 }
 
 struct Scan {
-    /// All matches, or at least the first [`MAX_RESULT_COUNT`] in the search's order.
+    /// All matches, or at least those up to the end of the search's page.
     rows: Vec<ComponentRow>,
     match_count: usize,
     total_count: usize,
+    /// Of all components, matching or not.
+    problems: Problems,
     unavailable_shards: Vec<ShardId>,
     start_time: Instant,
 }
 
+#[derive(Default, Serialize)]
+struct Problems {
+    suspended_count: u64,
+    /// In the components' current incarnations.
+    trap_count: u64,
+    dead_letter_count: u64,
+}
+
 impl Scan {
     fn new() -> Self {
-        let (rows, match_count, total_count, unavailable_shards) = Default::default();
-        Self { rows, match_count, total_count, unavailable_shards, start_time: Instant::now() }
+        let (rows, match_count, total_count, problems, unavailable_shards) = Default::default();
+        Self {
+            rows,
+            match_count,
+            total_count,
+            problems,
+            unavailable_shards,
+            start_time: Instant::now(),
+        }
     }
 
     fn has_all_matches(&self) -> bool {
@@ -76,18 +90,24 @@ impl Scan {
 
     fn add_row(&mut self, search: &SearchParameters, row: ComponentRow) {
         self.total_count += 1;
+        let (problems, summary) = (&mut self.problems, &row.summary);
+        problems.suspended_count +=
+            u64::from(matches!(summary.status, ComponentStatus::Suspended { .. }));
+        problems.trap_count += summary.incarnation_trap_count;
+        problems.dead_letter_count += summary.dead_letter_count;
         if !search.matches(&row) {
             return;
         }
+        let page_end = search.offset as usize + MAX_RESULT_COUNT;
         let max_row_count =
-            if self.has_all_matches() { MAX_KEPT_MATCH_COUNT } else { 2 * MAX_RESULT_COUNT };
+            (2 * page_end).max(if self.has_all_matches() { MAX_KEPT_MATCH_COUNT } else { 0 });
         self.match_count += 1;
         self.rows.push(row);
         if self.rows.len() > max_row_count {
             self.rows
                 .sort_by(|left, right| search.get_sort_key(left).cmp(&search.get_sort_key(right)));
-            self.rows.truncate(MAX_RESULT_COUNT);
-            self.rows.shrink_to(2 * MAX_RESULT_COUNT + 1);
+            self.rows.truncate(page_end);
+            self.rows.shrink_to(2 * page_end + 1);
         }
     }
 }
@@ -95,6 +115,7 @@ impl Scan {
 #[derive(Serialize)]
 struct ComponentRow {
     name: Option<String>,
+    module_name: Option<Arc<str>>,
     #[serde(flatten)]
     summary: ComponentSummary,
     #[serde(skip)]
@@ -102,36 +123,68 @@ struct ComponentRow {
 }
 
 impl ComponentRow {
-    fn new(name: Option<String>, summary: ComponentSummary) -> Self {
+    fn new(name: Option<String>, module_name: Option<Arc<str>>, summary: ComponentSummary) -> Self {
         let status = match summary.status {
             ComponentStatus::Running => "running",
             ComponentStatus::Suspended { .. } => "suspended",
             ComponentStatus::Terminated { .. } => "terminated",
         };
         let labels = summary.labels.iter().map(|(key, value)| format!("{key}={value}"));
-        let fields = [format!("{} {status} {:.12}", summary.component, summary.module)];
+        let fields = [format!(
+            "{} {status} {:.SHORT_HASH_LENGTH$} {}",
+            summary.component,
+            summary.module,
+            module_name.as_deref().unwrap_or_default()
+        )];
         let words: Vec<_> = fields.into_iter().chain(name.clone()).chain(labels).collect();
-        Self { name, summary, search_text: words.join(" ").to_lowercase() }
+        Self { name, module_name, summary, search_text: words.join(" ").to_lowercase() }
     }
 }
 
 #[derive(Clone, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SearchParameters {
-    /// Every word must occur in the ID, name, status, module hash or labels, in any case.
+    /// Every word must be the ID, start the module's hash, or occur in the ID, name, status, labels, module's name or
+    /// short hash, in any case. A whole ID matches no longer one.
     query: String,
     order: Order,
+    /// The shard that hosts the components.
+    shard: Option<u32>,
+    /// Of the page's first row.
+    offset: u32,
 }
 
 impl SearchParameters {
     /// `query` must be in lower case.
     fn matches(&self, row: &ComponentRow) -> bool {
-        self.query.split_whitespace().all(|word| row.search_text.contains(word))
+        let matches_word = |word: &str| match parse_id(word) {
+            Some(component) => component == row.summary.component,
+            None => {
+                row.search_text.contains(word)
+                    || (word.len() > SHORT_HASH_LENGTH
+                        && row.summary.module.to_string().starts_with(word))
+            }
+        };
+        self.shard.is_none_or(|shard| row.summary.get_host() == ShardId(shard))
+            && self.query.split_whitespace().all(matches_word)
+    }
+
+    /// Whether each of its matches is one of `other`.
+    fn is_narrower_than(&self, other: &Self) -> bool {
+        other.shard.is_none_or(|shard| self.shard == Some(shard))
+            && self.query.starts_with(&other.query)
+            && (self.query == other.query
+                || other.query.split_whitespace().all(|word| parse_id(word).is_none()))
     }
 
     fn get_sort_key<'a>(&self, row: &'a ComponentRow) -> impl Ord + use<'a> {
         (Reverse(self.order.get_rank(row)), &row.name, row.summary.component)
     }
+}
+
+/// Most words fail at their first character, which saves building an error for each row.
+fn parse_id(word: &str) -> Option<ComponentId> {
+    word.starts_with('c').then(|| word.parse().ok())?
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
@@ -157,7 +210,7 @@ impl Order {
             Self::Load => row.summary.activity.recent_cpu_us_per_s,
             Self::Failures => row.summary.activity.failure_count,
             Self::Queue => row.summary.queued_event_count,
-            Self::Traps => row.summary.trap_count,
+            Self::Traps => row.summary.incarnation_trap_count,
             Self::DeadLetters => row.summary.dead_letter_count,
             Self::Incarnation => row.summary.incarnation.into(),
         }
@@ -172,19 +225,20 @@ async fn scan_components(observer: Arc<Observer>, search: SearchParameters) -> (
     let filter = ComponentFilter { exits: ExitFilter::WithDeadLetters, ..Default::default() };
     let shards: Vec<_> = operator.get_client().get_topology().iter_kernel_shards().collect();
     let (names, search, filter, shared_scan) = (&names, &search, &filter, &scan);
+    let observer = &observer;
     let scan_shard = |shard| async move {
         let mut pages = pin!(operator.search_shard(shard, filter));
         loop {
             let page = apply_timeout(pages.try_next()).await;
-            let mut scan = shared_scan.lock().expect("no holder panics");
             let Ok(Some(page)) = page else {
+                let mut scan = shared_scan.lock().expect("no holder panics");
                 return scan.unavailable_shards.extend(page.is_err().then_some(shard));
             };
             for summary in page {
-                scan.add_row(
-                    search,
-                    ComponentRow::new(names.get(&summary.component).cloned(), summary),
-                );
+                let module_name = observer.find_module_name(&summary).await;
+                let row =
+                    ComponentRow::new(names.get(&summary.component).cloned(), module_name, summary);
+                shared_scan.lock().expect("no holder panics").add_row(search, row);
             }
         }
     };
@@ -195,7 +249,7 @@ async fn scan_components(observer: Arc<Observer>, search: SearchParameters) -> (
 }
 
 pub async fn search_components(observer: &Arc<Observer>, search: &SearchParameters) -> Value {
-    let search = SearchParameters { query: search.query.to_lowercase(), order: search.order };
+    let search = SearchParameters { query: search.query.to_lowercase(), ..search.clone() };
     let mut selection = observer.components.select_cache(&search);
     // A refresh can find too many matches for a narrower search.
     let scan = loop {
@@ -215,33 +269,22 @@ pub async fn search_components(observer: &Arc<Observer>, search: &SearchParamete
     json!({
         "total_count": scan.total_count,
         "match_count": if scan.has_all_matches() { matches.len() } else { scan.match_count },
-        "components": matches[..matches.len().min(MAX_RESULT_COUNT)],
+        "components": Vec::from_iter(matches.iter().skip(search.offset as usize).take(MAX_RESULT_COUNT)),
+        "page_length": MAX_RESULT_COUNT,
         "unavailable_shards": scan.unavailable_shards,
         "age_ms": scan.start_time.elapsed().as_millis(),
     })
 }
 
-pub async fn describe_component(observer: &Observer, component: ComponentId) -> Result<Value> {
-    let operator = &observer.operator;
-    let list_logs = collect_pages(MAX_LOG_SCAN_COUNT, |last: Option<&LogRecord>| {
-        operator.list_logs(component, last.map(|record| record.sequence))
-    });
-    let queries = futures::future::try_join4(
-        operator.get_component(component),
-        list_logs,
-        operator.list_dead_letters(component, None),
-        operator.list_watchers(component, None),
-    );
-    let (details, logs, mut dead_letters, mut watchers) = apply_timeout(queries).await?;
-    dead_letters.truncate(MAX_DETAIL_COUNT);
-    watchers.truncate(MAX_DETAIL_COUNT);
-    Ok(json!({
-        "name": observer.refresh_names().wait_for_value().await.get(&component),
-        "details": details,
-        "logs": logs[logs.len().saturating_sub(MAX_DETAIL_COUNT)..],
-        "dead_letters": dead_letters,
-        "watchers": watchers,
-    }))
+/// From the latest scan of all components, which this repeats in the background. `null` until the first one ends.
+pub fn summarize_problems(observer: &Arc<Observer>) -> Value {
+    let (search, cache) = observer.components.select_cache(&SearchParameters::default());
+    cache.refresh_if_stale(scan_components(observer.clone(), search)).get_value().map_or(Value::Null, |scan| {
+        json!({
+            "counts": scan.problems,
+            "is_partial": scan.unavailable_shards.iter().any(|&shard| shard != ShardId::CONTROL),
+        })
+    })
 }
 
 #[cfg(test)]
@@ -255,13 +298,15 @@ mod tests {
             "trap_count": 0, "incarnation_trap_count": 0, "dead_letter_count": 0, "pending_rejection_count": 0,
             "pending_cleanup_count": 0,
         });
-        ComponentRow::new(None, serde_json::from_value(summary).unwrap())
+        ComponentRow::new(None, None, serde_json::from_value(summary).unwrap())
     }
 
     #[test]
     fn scan_with_many_matches_keeps_only_the_first_ones() {
-        let (search, mut scan) =
-            (SearchParameters { query: "even".into(), order: Order::Queue }, Scan::new());
+        let (search, mut scan) = (
+            SearchParameters { query: "even".into(), order: Order::Queue, ..Default::default() },
+            Scan::new(),
+        );
         (0..30_000).for_each(|counter| scan.add_row(&search, create_row(counter)));
         assert_eq!(
             (scan.total_count, scan.match_count, scan.has_all_matches()),
@@ -278,6 +323,24 @@ mod tests {
         assert_eq!(list_longest_queues(&scan.rows), list_longest_queues(&all_matches));
     }
 
+    #[test]
+    fn later_page_of_a_large_scan_has_its_rows() {
+        let (search, mut scan) =
+            (SearchParameters { offset: 12_000, ..Default::default() }, Scan::new());
+        (0..30_000).rev().for_each(|counter| scan.add_row(&search, create_row(counter)));
+        scan.rows.sort_by_key(|row| row.summary.component);
+        assert!(!scan.has_all_matches());
+        assert_eq!(scan.rows[12_099].summary.component.counter, 12_099);
+    }
+
+    #[test]
+    fn whole_id_matches_no_longer_one_and_its_scan_answers_no_longer_one() {
+        let [short, long] = ["c1.1.1", "c1.1.11"]
+            .map(|id| SearchParameters { query: id.into(), ..Default::default() });
+        assert!(short.matches(&create_row(1)) && !short.matches(&create_row(11)));
+        assert!(!long.is_narrower_than(&short));
+    }
+
     #[tokio::test]
     async fn narrower_search_reuses_only_a_scan_that_has_all_of_its_matches() {
         for (row_count, is_reused) in [(10, true), (MAX_KEPT_MATCH_COUNT as u64 + 1, false)] {
@@ -290,7 +353,8 @@ mod tests {
                 .refresh_if_stale(async { (scan, 0) })
                 .wait_for_value()
                 .await;
-            let narrower = SearchParameters { query: "odd".into(), order: Order::Load };
+            let narrower =
+                SearchParameters { query: "odd".into(), order: Order::Load, ..Default::default() };
             assert_eq!(scans.select_cache(&narrower).0 == search, is_reused);
         }
     }

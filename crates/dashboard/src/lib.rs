@@ -6,8 +6,10 @@
 mod assets;
 mod cache;
 mod components;
+mod details;
 mod observer;
 mod overview;
+mod rollouts;
 mod routes;
 mod upgrades;
 

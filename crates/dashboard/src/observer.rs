@@ -1,22 +1,22 @@
 //! A client that watches the cluster for all pages opened with one token.
 
 use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
+    collections::{BTreeMap, HashMap},
+    sync::{Arc, Mutex, Weak},
     thread,
     time::Duration,
 };
 
-use bytes::Bytes;
+use serde_json::Value;
 use tokio::{
     runtime::{self, Handle},
     sync::{Notify, oneshot, watch},
     time::{Instant, sleep_until, timeout},
 };
 use vatwork_client::{Client, ClientConfig, Error, Operator, Result};
-use vatwork_types::ComponentId;
+use vatwork_types::{ComponentId, NodeId, ShardId, abi::ModuleHash, inspect::ComponentSummary};
 
-use crate::{cache::Cache, components::ComponentScans, overview::Sampler};
+use crate::{cache::Cache, components::ComponentScans, overview::Sampler, rollouts::Rollouts};
 
 /// The observer, its thread and its connections end this long after the last request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
@@ -27,12 +27,18 @@ pub type Names = BTreeMap<ComponentId, String>;
 
 pub struct Observer {
     pub operator: Operator,
+    /// The client address of the serving node.
+    pub address: String,
     pub runtime: Handle,
     /// Restarts the idle timeout.
     pub request_signal: Notify,
     pub components: ComponentScans,
     pub names: Cache<Names>,
-    overview: watch::Sender<Option<Result<Bytes>>>,
+    pub rollouts: Cache<Rollouts>,
+    module_names: Mutex<HashMap<ModuleHash, Arc<str>>>,
+    /// As of the latest sample.
+    leaders: Mutex<BTreeMap<ShardId, NodeId>>,
+    overview: watch::Sender<Option<Result<Arc<Value>>>>,
 }
 
 impl Observer {
@@ -53,10 +59,14 @@ impl Observer {
         let observer = Client::connect(&config).await.map(|client| {
             Arc::new(Self {
                 operator: Operator::new(&client),
+                address: config.endpoints[0].clone(),
                 runtime: Handle::current(),
                 request_signal: Notify::new(),
                 components: ComponentScans::default(),
                 names: Cache::new(),
+                rollouts: Cache::new(),
+                module_names: Mutex::default(),
+                leaders: Mutex::default(),
                 overview: watch::Sender::default(),
             })
         });
@@ -77,7 +87,7 @@ impl Observer {
             let start_time = Instant::now();
             let overview = sampler.take_sample(self).await;
             let is_refused = matches!(overview, Err(Error::Unauthenticated(_)));
-            self.overview.send_replace(Some(overview.map(|overview| overview.to_string().into())));
+            self.overview.send_replace(Some(overview.map(Arc::new)));
             sleep_until(start_time + sampler.get_interval()).await;
             if is_refused {
                 return;
@@ -85,11 +95,30 @@ impl Observer {
         }
     }
 
-    /// Returns the latest overview as JSON.
-    pub async fn get_overview(&self) -> Result<Bytes> {
+    /// Returns the latest overview.
+    pub async fn get_overview(&self) -> Result<Arc<Value>> {
         let mut receiver = self.overview.subscribe();
         let overview = receiver.wait_for(Option::is_some).await.expect("`self` holds the sender");
         overview.clone().expect("the condition holds")
+    }
+
+    pub fn set_leaders(&self, leaders: BTreeMap<ShardId, NodeId>) {
+        *self.leaders.lock().expect("no holder panics") = leaders;
+    }
+
+    pub fn find_leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.leaders.lock().expect("no holder panics").get(&shard).copied()
+    }
+
+    /// Asks for the manifest of each module once.
+    pub async fn find_module_name(&self, summary: &ComponentSummary) -> Option<Arc<str>> {
+        let lock_names = || self.module_names.lock().expect("no holder panics");
+        if !lock_names().contains_key(&summary.module) {
+            let details =
+                apply_timeout(self.operator.get_component(summary.component)).await.ok()?;
+            lock_names().insert(details.summary.module, details.manifest.name.into());
+        }
+        lock_names().get(&summary.module).cloned()
     }
 
     pub fn refresh_names(&self) -> &Cache<Names> {

@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Add,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -55,9 +56,13 @@ struct Sample {
     unix_time_us: u64,
     p50_us: Option<f64>,
     p99_us: Option<f64>,
-    call_rate: f64,
-    message_rate: f64,
-    rejection_rate: f64,
+    /// Each rate is `None` if nothing was measured.
+    call_rate: Option<f64>,
+    message_rate: Option<f64>,
+    rejection_rate: Option<f64>,
+    trap_rate: Option<f64>,
+    /// The shards' rates lack some shard.
+    is_partial: bool,
 }
 
 #[derive(Default)]
@@ -80,12 +85,16 @@ impl Sampler {
         let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         self.fetch_reports(&observer.operator).await?;
         let shards = summarize_shards(&self.map, &self.reports);
+        observer.set_leaders(
+            shards.iter().filter_map(|shard| Some((shard.shard, shard.leader?))).collect(),
+        );
         if !self.earlier_reports.is_empty() {
             self.append_sample(unix_time_us, &shards);
         }
         self.update_upgrades(observer, unix_time_us, &shards).await;
         Ok(json!({
             "unix_time_us": unix_time_us,
+            "interval_ms": self.get_interval().as_millis(),
             "nodes": Vec::from_iter(self.map.nodes.keys().map(|&node| self.describe_node(node))),
             "shards": Vec::from_iter(shards.iter().map(|shard| self.describe_shard(shard))),
             "samples": self.samples,
@@ -154,15 +163,21 @@ impl Sampler {
             latency.add_difference(&earlier.call_latency, &later.call_latency);
         }
         let sum_rates = |get_counter: fn(&ShardStatistics) -> u64| {
-            shards.iter().filter_map(|shard| self.compute_shard_rate(shard, get_counter)).sum()
+            shards
+                .iter()
+                .filter_map(|shard| self.compute_shard_rate(shard, get_counter))
+                .reduce(f64::add)
         };
         let sample = Sample {
             unix_time_us,
             p50_us: latency.estimate_quantile_us(0.5),
             p99_us: latency.estimate_quantile_us(0.99),
-            call_rate: intervals.filter_map(Interval::compute_call_rate).sum(),
+            call_rate: intervals.filter_map(Interval::compute_call_rate).reduce(f64::add),
             message_rate: sum_rates(|statistics| statistics.message_count),
             rejection_rate: sum_rates(|statistics| statistics.upgrade_rejection_count),
+            trap_rate: sum_rates(|statistics| statistics.trap_count),
+            is_partial: (shards.iter().filter(|shard| shard.shard != ShardId::CONTROL))
+                .any(|shard| self.compute_shard_rate(shard, |_| 0).is_none()),
         };
         if self.samples.len() == MAX_SAMPLE_COUNT {
             self.samples.pop_front();
@@ -185,7 +200,7 @@ impl Sampler {
             "descriptor": self.map.nodes[&node],
             "state": state,
             "replica_count": self.map.iter_node_shards(node).count(),
-            "leader_count": replicas.filter(|replica| replica.role == ReplicaRole::Leader).count(),
+            "leader_count": report.map(|_| replicas.filter(|replica| replica.role == ReplicaRole::Leader).count()),
             "uptime_ms": report.map(|report| report.uptime_ms),
             "rss_bytes": report.map(|report| report.process.gauges.rss_bytes),
             "cpu_us_per_s": interval.and_then(|interval| interval.compute_rate(get_cpu_us)),

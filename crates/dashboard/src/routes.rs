@@ -9,15 +9,19 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
+use serde::de::DeserializeOwned;
+use serde_json::Value;
 use tokio::{runtime::Handle, sync::Mutex};
 use vatwork_client::{ClientConfig, Error};
 use vatwork_gateway::{ApiError, Inspector};
-use vatwork_types::{TokenId, request::RequestError};
+use vatwork_types::{RolloutId, TokenId, request::RequestError};
 
 use crate::{
     assets::build_asset_routes,
-    components::{SearchParameters, describe_component, search_components},
+    components::{SearchParameters, search_components, summarize_problems},
+    details::{PageStarts, describe_component},
     observer::{Observer, WeakObserver},
+    rollouts::{PageStart, describe_rollout, list_current_rollouts, list_rollouts},
 };
 
 struct Dashboard {
@@ -31,8 +35,11 @@ pub fn build_routes(client_address: String, ca_certificate: String) -> Router {
     let dashboard = Dashboard { client_address, ca_certificate, observers: Mutex::default() };
     Router::new()
         .route("/v1/dashboard/overview", get(serve_overview))
+        .route("/v1/dashboard/nodes", get(serve_other_nodes))
         .route("/v1/dashboard/components", get(serve_search))
         .route("/v1/dashboard/components/{component}", get(serve_component))
+        .route("/v1/dashboard/rollouts", get(serve_rollouts))
+        .route("/v1/dashboard/rollouts/{rollout}", get(serve_rollout))
         .with_state(Arc::new(dashboard))
         .merge(build_asset_routes())
 }
@@ -67,6 +74,19 @@ impl FromRequestParts<Arc<Dashboard>> for Viewer {
     }
 }
 
+/// Like [`Query`], with an error that the page can show. A page passes on its URL's parameters.
+struct Parameters<T>(T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        Query::try_from_uri(&request.uri)
+            .map(|Query(parameters)| Self(parameters))
+            .map_err(ApiError::from_invalid_input)
+    }
+}
+
 /// The gateway has authenticated the token.
 fn find_inspector_token(request: &Parts) -> Option<(TokenId, String)> {
     let &Inspector(token_id) = request.extensions.get()?;
@@ -88,14 +108,26 @@ async fn run_on_thread<T: IntoResponse>(
 
 async fn serve_overview(Viewer(observer): Viewer) -> Response {
     run_on_thread(observer.runtime.clone(), async move {
-        Ok(([(header::CONTENT_TYPE, "application/json")], observer.get_overview().await?))
+        let problems = summarize_problems(&observer);
+        let mut overview = Value::clone(&*observer.get_overview().await?);
+        overview["problems"] = problems;
+        overview["rollouts"] = list_current_rollouts(&observer);
+        Ok(Json(overview))
     })
     .await
 }
 
+/// The client addresses of the nodes whose dashboards can replace this one.
+async fn serve_other_nodes(Viewer(observer): Viewer) -> Response {
+    let topology = observer.operator.get_client().get_topology();
+    let mut addresses = topology.nodes.clone();
+    addresses.retain(|_, address| *address != observer.address);
+    ([(header::CACHE_CONTROL, "no-store")], Json(addresses)).into_response()
+}
+
 async fn serve_search(
     Viewer(observer): Viewer,
-    Query(search): Query<SearchParameters>,
+    Parameters(search): Parameters<SearchParameters>,
 ) -> Response {
     run_on_thread(observer.runtime.clone(), async move {
         Ok(Json(search_components(&observer, &search).await))
@@ -106,12 +138,35 @@ async fn serve_search(
 async fn serve_component(
     Viewer(observer): Viewer,
     Path(component): Path<String>,
+    Parameters(starts): Parameters<PageStarts>,
 ) -> Result<Response, ApiError> {
     let component = component.parse().map_err(ApiError::from_invalid_input)?;
     let runtime = observer.runtime.clone();
-    Ok(run_on_thread(
-        runtime,
-        async move { describe_component(&observer, component).await.map(Json) },
-    )
+    Ok(run_on_thread(runtime, async move {
+        describe_component(&observer, component, starts).await.map(Json)
+    })
+    .await)
+}
+
+async fn serve_rollouts(
+    Viewer(observer): Viewer,
+    Parameters(start): Parameters<PageStart>,
+) -> Response {
+    run_on_thread(observer.runtime.clone(), async move {
+        list_rollouts(&observer, start).await.map(Json)
+    })
+    .await
+}
+
+async fn serve_rollout(
+    Viewer(observer): Viewer,
+    Path(rollout): Path<String>,
+    Parameters(start): Parameters<PageStart>,
+) -> Result<Response, ApiError> {
+    let rollout = RolloutId(rollout.parse().map_err(ApiError::from_invalid_input)?);
+    let runtime = observer.runtime.clone();
+    Ok(run_on_thread(runtime, async move {
+        describe_rollout(&observer, rollout, start).await.map(Json)
+    })
     .await)
 }

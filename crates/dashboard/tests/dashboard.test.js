@@ -37,7 +37,9 @@ describe("the dashboard", () => {
     });
   });
 
-  afterEach(async () => {
+  afterEach(async (context) => {
+    const directory = process.env.VATWORK_SCREENSHOT_DIRECTORY;
+    if (directory) await page.screenshot({ path: `${directory}/${context.name}.png`, fullPage: true });
     await page.close();
     assert.deepEqual(faults, []);
   });
@@ -132,10 +134,158 @@ describe("the dashboard", () => {
     await upgrades.filter({ hasText: /^counter .*failed/ }).waitFor();
   });
 
+  test("finds a module by its name or whole hash, and keeps the search in the URL", async () => {
+    const { summary, manifest } = JSON.parse(await cluster.run("inspect", "hub", "--json"));
+    await openPage("#/components");
+    for (const query of [summary.module, manifest.name, summary.component]) {
+      await page.getByLabel("Search components").fill("no such component");
+      await waitForText(page, /^0 of \d+ components/);
+      await page.getByLabel("Search components").fill(query);
+      await waitForText(page, /^1 of \d+ components/);
+    }
+    await page.getByLabel("Order").selectOption("Longest queue");
+    await page.reload();
+    await page.getByRole("link", { name: "hub" }).click();
+    await waitForText(page, new RegExp(`^In shard ${summary.host}, which node \\d leads`));
+    await page.goBack();
+    await waitForText(page, /^1 of \d+ components/);
+    assert.equal(await page.getByLabel("Search components").inputValue(), summary.component);
+    assert.equal(await page.getByLabel("Order").inputValue(), "queue");
+  });
+
+  test("pages through components, dead letters and log records", async () => {
+    const module = await cluster.run("upload", "settlement_registry_v1.wasm");
+    await cluster.run("deploy", "verbose", "test_probe.wasm");
+    const actions = Array.from({ length: 60 }, (_, index) => ({ Log: `record ${index};` }));
+    await cluster.call("verbose", "run", { actions });
+    for (let index = 0; index < 55; index++) {
+      await Promise.all([
+        cluster.run("call", "verbose", `missing_${index}`, "--one-way"),
+        cluster.call("hub", "create_registry", { module }),
+        cluster.call("hub", "create_registry", { module }),
+      ]);
+    }
+    await openPage("#/components");
+    await waitForText(page, "1 to 100 are shown");
+    await page.getByRole("link", { name: "Next page" }).click();
+    await waitForText(page, /101 to 1\d\d are shown/);
+    await page.getByRole("link", { name: "Previous page" }).click();
+    await page.getByRole("link", { name: "verbose" }).click();
+    await getPanel("Oldest dead letters").getByRole("link", { name: "Next page" }).click();
+    await waitForText(getPanel("Oldest dead letters"), "missing_54");
+    await getPanel("Latest log records").getByRole("link", { name: "Next page" }).click();
+    await waitForText(getPanel("Latest log records"), "record 0;");
+    await page.reload();
+    await waitForText(getPanel("Oldest dead letters"), "missing_54");
+    assert.equal(await getPanel("Latest log records").locator("tbody tr").count(), 10);
+  });
+
+  test("leads from the overview to a trap's cause, and counts traps by version", async () => {
+    await cluster.run("deploy", "worker", "test_worker_v1.wasm");
+    await cluster.call("worker", "process_job", { job: 13 }, "--one-way");
+    await openPage();
+    await page.getByRole("link", { name: /^Traps [1-9]/ }).waitFor();
+    await page.getByRole("link", { name: /^Dead letters [1-9]/ }).waitFor();
+    await page.getByRole("link", { name: "Suspended 1" }).click();
+    await page.getByRole("link", { name: "worker" }).click();
+    await waitForText(getPanel("Recent traps"), "cannot process job=13");
+    await cluster.run("upgrade", "worker", "test_worker_v2.wasm");
+    await waitForText(page, /^Traps of this version0$/);
+    await waitForText(page, /^Traps of earlier versions1$/);
+  });
+
+  test("shows each shard's load, components and own dead letters", async () => {
+    await cluster.run("deploy", "source", "test_probe.wasm", "--shard", "1");
+    const runAction = (action) => cluster.call("source", "run", { actions: [action] }, "--session", "desk");
+    const promise = (await runAction({ CreatePromise: 1 })).$ref;
+    await runAction({ Reject: 1 });
+    await cluster.run("call", promise, "lost_message", "--one-way", "--session", "desk");
+    await openPage();
+    await waitForText(getPanel("Shards"), /^\d+%$/);
+    await getPanel("Shards").getByRole("link", { name: "1", exact: true }).click();
+    await waitForText(page, "only shard 1");
+    await page.getByLabel("Order").selectOption("Most dead letters");
+    await page.getByRole("link", { name: "c1.0.0" }).click();
+    await waitForText(getPanel("Oldest dead letters"), "lost_message");
+  });
+
+  test("shows a rollout that has halted on a trapping canary, and its rollback", async () => {
+    const names = ["job-a", "job-b", "job-c"];
+    for (const name of names) {
+      await cluster.run("deploy", name, "test_worker_v2.wasm", "--label", "tier=jobs");
+      await cluster.call(name, "process_job", { job: 13 });
+    }
+    const options = [
+      "--label",
+      "tier=jobs",
+      "--stages",
+      "1,100%",
+      "--soak",
+      "1h",
+      "--allow-removed-methods",
+      "--allow-irreversible",
+    ];
+    const halt = assert.rejects(cluster.run("rollout", "start", "test_worker_v1.wasm", ...options), /halted/);
+    await openPage();
+    await getPanel("Rollouts")
+      .getByRole("row", { name: /rollout 1 soaking .* 1 \/ 3/ })
+      .waitFor();
+    for (const name of names) await cluster.call(name, "process_job", { job: 13 }, "--one-way");
+    await halt;
+    await getPanel("Upgrades")
+      .locator(".upgrade")
+      .filter({ hasText: /^job-. .*halted.*rollout 1/ })
+      .waitFor();
+    await getPanel("Rollouts").getByRole("link", { name: "rollout 1" }).click();
+    await getPanel("Targets")
+      .getByRole("row", { name: /^job-. upgraded .* 1$/ })
+      .waitFor();
+    assert.equal(await getPanel("Targets").getByText("pending").count(), 2);
+    await getPanel("Canaries' methods")
+      .getByRole("row", { name: /process_job .* 1 100% 0%/ })
+      .waitFor();
+    await cluster.run("rollout", "rollback", "1");
+    await waitForText(getPanel("Targets"), "no longer runs this version");
+    await page.getByRole("link", { name: "Rollouts" }).click();
+    await page.getByRole("row", { name: /^rollout 2 completed .* The rollback of rollout 1/ }).waitFor();
+  });
+
+  test("warns while its node hangs, names the others, and leaves a gap in the plot", async () => {
+    await page.setViewportSize({ width: 1280, height: 300 });
+    await openPage();
+    await waitForText(page, /^Updated \d s ago/);
+    await getPanel("Throughput per second").locator("path.secondary[d*=L]").waitFor({ state: "attached" });
+    await getPanel("Nodes").scrollIntoViewIfNeeded();
+    cluster.signalNode(1, "SIGSTOP");
+    try {
+      // The request's own timeout would give a warning without the age.
+      await waitForText(page.getByRole("alert"), /^The data below is \d+ s old/);
+      assert.deepEqual(await page.getByRole("alert").getByRole("link").allTextContents(), ["node 2", "node 3"]);
+      assert.equal((await page.getByRole("alert").boundingBox()).y, 0);
+    } finally {
+      cluster.signalNode(1, "SIGCONT");
+    }
+    await page.getByRole("alert").waitFor({ state: "hidden" });
+    await page.waitForFunction(`/L[^M]*M/.test(document.querySelectorAll("path.secondary")[1].getAttribute("d"))`);
+  });
+
+  test("shows no figure that the unavailable shards have not reported", async () => {
+    await openPage();
+    await waitForText(page, /^Queued events\d+$/);
+    for (const node of [2, 3]) cluster.signalNode(node, "SIGSTOP");
+    try {
+      await waitForText(page, /^Queued events–$/);
+      await waitForText(page, /^Messages\/s–$/);
+      await waitForText(getPanel("Nodes"), /^– of \d+$/);
+    } finally {
+      for (const node of [2, 3]) cluster.signalNode(node, "SIGCONT");
+    }
+  });
+
   test("reports a lost node and the shards that it degrades", async () => {
     await openPage();
     await waitForText(page, /^3 \/ 3$/);
-    process.kill(Number(cluster.readFile("node-3/pid")), "SIGKILL");
+    cluster.signalNode(3, "SIGKILL");
     await waitForText(getPanel("Nodes"), "unreachable");
     await waitForText(getPanel("Shards"), "node=3 is unreachable");
     await cluster.start();

@@ -39,6 +39,10 @@ export class TestCluster {
     return JSON.parse(await this.run("call", target, method, JSON.stringify(methodArguments), ...flags));
   }
 
+  signalNode(node, signal) {
+    process.kill(Number(this.readFile(`node-${node}/pid`)), signal);
+  }
+
   readFile(name) {
     return readFileSync(path.join(this.directory, name), "utf8");
   }

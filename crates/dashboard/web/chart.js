@@ -1,7 +1,7 @@
 /** A line chart over time, with the periods of upgrades marked. */
 
 /** @import { Overview, Sample, Upgrade } from "./types.js" */
-/** @typedef {{ title: string, className: string, key: keyof Sample }} Series */
+/** @typedef {{ title: string, className: string, key: Exclude<keyof Sample, "is_partial"> }} Series */
 /** @typedef {(value: number) => number} Scale */
 /** @typedef {{ ticks: number[], getFraction: Scale, formatValue: (value: number) => string }} Axis */
 
@@ -15,6 +15,8 @@ const MIN_SPAN_US = 30e6;
 const TIME_STEPS_US = [5e6, 10e6, 15e6, 30e6, 60e6, 120e6, 300e6];
 const MAX_TIME_TICK_COUNT = 8;
 const MAX_VALUE_STEP_COUNT = 4;
+/** Between two connected samples. A sample waits two intervals for a node that does not answer. */
+const MAX_INTERVAL_COUNT = 3;
 
 /**
  * @param {string} tag
@@ -72,18 +74,23 @@ function listTimeTicks(start, end) {
 }
 
 /**
- * A sample without a value interrupts the line.
- * @param {Sample[]} samples
+ * A sample without a value interrupts the line, and so does a period without samples.
+ * @param {Overview} overview
  * @param {Series} series
  * @param {Scale} getX
  * @param {Scale} getY
  */
-function drawSeries(samples, { key, className }, getX, getY) {
+function drawSeries({ samples, interval_ms }, { key, className }, getX, getY) {
   const segments = samples.map((sample, index) => {
     const value = sample[key];
     if (value === null) return "";
     const point = `${getX(sample.unix_time_us).toFixed(1)} ${getY(value).toFixed(1)}`;
-    return index === 0 || samples[index - 1][key] === null ? `M${point}h0.1` : `L${point}`;
+    const previous = samples[index - 1];
+    const isContinuous =
+      previous &&
+      previous[key] !== null &&
+      sample.unix_time_us - previous.unix_time_us <= MAX_INTERVAL_COUNT * interval_ms * 1000;
+    return isContinuous ? `L${point}` : `M${point}h0.1`;
   });
   return createShape("path", { class: `series ${className}`, d: segments.join("") });
 }
@@ -109,7 +116,8 @@ function drawUpgrade({ record, last_active_unix_us, name, component }, getX, bot
  * @param {(values: number[]) => Axis} createAxis
  * @param {number} height
  */
-export function createChart({ samples, upgrades, unix_time_us: end }, seriesList, createAxis, height) {
+export function createChart(overview, seriesList, createAxis, height) {
+  const { samples, upgrades, unix_time_us: end } = overview;
   const start = Math.min(samples[0]?.unix_time_us ?? end, end - MIN_SPAN_US);
   const values = samples.flatMap((sample) => seriesList.flatMap(({ key }) => sample[key] ?? []));
   const axis = createAxis(values);
@@ -128,7 +136,7 @@ export function createChart({ samples, upgrades, unix_time_us: end }, seriesList
     createShape("text", { x: getX(time), y: height - 5, "text-anchor": "middle" }, formatTime(time)),
   );
   const marks = upgrades.flatMap((upgrade) => drawUpgrade(upgrade, getX, bottom));
-  const lines = seriesList.map((series) => drawSeries(samples, series, getX, getY));
+  const lines = seriesList.map((series) => drawSeries(overview, series, getX, getY));
   const legend = seriesList.map(({ title, className }) => createSpan(className, title));
   return createBlock(
     "chart",

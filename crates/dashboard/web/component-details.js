@@ -2,21 +2,23 @@
 
 /** @import { ComponentDescription, Method, View } from "./types.js" */
 
-import { createLabels, formatLoad, splitStatus } from "./component-list.js";
+import { createLabels, formatLoad, isShardRecord, splitStatus } from "./component-list.js";
 import {
   createBadge,
   createBlock,
   createComponentLink,
   createElement,
   createPanel,
+  createShardLink,
   createTable,
   createTiles,
   updateChildren,
 } from "./dom.js";
 import { formatCount, formatDateTime, formatDuration } from "./format.js";
+import { createPager, parseLocation, selectParameters } from "./location.js";
 
 /** @param {ComponentDescription} description */
-function createHeading({ name, details: { summary, manifest } }) {
+function createHeading({ name, leader, details: { summary, manifest } }) {
   const [state, details] = splitStatus(summary);
   const facts = [summary.component, `${manifest.name} ${manifest.version}`, `incarnation ${summary.incarnation}`];
   const title = createElement("h1", {}, name ?? summary.component);
@@ -24,6 +26,12 @@ function createHeading({ name, details: { summary, manifest } }) {
     "",
     createBlock("toolbar", title, createBadge(state), ...createLabels(summary)),
     createBlock("muted", facts.concat(details?.reason ?? []).join(" · ")),
+    createBlock(
+      "muted",
+      "In shard ",
+      createShardLink(summary.host),
+      leader === null ? "" : `, which node ${leader} leads`,
+    ),
   );
 }
 
@@ -38,7 +46,12 @@ function createFigures({ details: { summary, tables } }) {
     ["CPU time", formatDuration(summary.activity.cpu_us)],
     ["Load", formatLoad(summary)],
     ["Queued events", formatCount(summary.queued_event_count)],
-    ["Traps", formatCount(summary.trap_count)],
+    [
+      "Traps of this version",
+      formatCount(summary.incarnation_trap_count),
+      summary.incarnation_trap_count > 0 ? "bad" : "",
+    ],
+    ["Traps of earlier versions", formatCount(summary.trap_count - summary.incarnation_trap_count)],
     ["Dead letters", formatCount(summary.dead_letter_count), summary.dead_letter_count > 0 ? "bad" : ""],
     ["Decided promises", formatCount(tables.decided_promise_count)],
     ["Watchers", formatCount(tables.watcher_count)],
@@ -76,7 +89,7 @@ function createMethodTable({ details }) {
   ]);
 }
 
-/** @param {ComponentDescription["watchers"][number]} watcher */
+/** @param {ComponentDescription["watchers"]["rows"][number]} watcher */
 function describeAwaited({ promises, due_unix_us }) {
   if (promises.length === 0) return due_unix_us === null ? "a due timer" : `a timer at ${formatDateTime(due_unix_us)}`;
   return promises.map(({ promise, callee }) =>
@@ -84,34 +97,67 @@ function describeAwaited({ promises, due_unix_us }) {
   );
 }
 
+/**
+ * @param {string} name The parameter that says where the page begins.
+ * @param {{ next: string | null }} page
+ */
+function createListPager(name, { next }) {
+  return createPager(name, [
+    ["First page", parseLocation().parameters.has(name) ? "" : null],
+    ["Next page", next],
+  ]);
+}
+
+/** @param {ComponentDescription} description */
+function createTrapTable({ details }) {
+  return createTable(details.recent_traps.toReversed(), [
+    ["Time", "", (trap) => formatDateTime(trap.unix_time_us)],
+    ["Incarnation", "", (trap) => String(trap.incarnation)],
+    ["Trace", "code", (trap) => String(trap.trace)],
+    ["Cause", "text", (trap) => `${trap.entry_point}: ${trap.cause}`],
+  ]);
+}
+
 /** @param {ComponentDescription} description */
 function createSections(description) {
-  const watchers = createTable(description.watchers, [
+  const watchers = createTable(description.watchers.rows, [
     ["Handler", "code", (watcher) => watcher.handler],
     ["Awaits", "text", describeAwaited],
   ]);
-  const deadLetters = createTable(description.dead_letters, [
+  const deadLetters = createTable(description.dead_letters.rows, [
     ["Sequence", "", (letter) => String(letter.sequence)],
     ["Time", "", (letter) => formatDateTime(letter.unix_time_us)],
     ["Cause", "text", (letter) => `${letter.entry_point}: ${letter.cause}`],
   ]);
-  const logs = createTable(description.logs.toReversed(), [
+  const logs = createTable(description.logs.rows, [
     ["Time", "", (record) => formatDateTime(record.unix_time_us)],
     ["Level", "", (record) => record.level],
     ["Trace", "code", (record) => String(record.trace)],
     ["Message", "text", (record) => record.message],
   ]);
+  const letterPanel = createPanel(
+    "Oldest dead letters",
+    deadLetters,
+    createListPager("letters_after", description.dead_letters),
+  );
+  const { component, host } = description.details.summary;
+  if (isShardRecord(component)) {
+    const explanation = `These reached no component. The command line lists them under ${component}.`;
+    return [createElement("h1", {}, `Dead letters of shard ${host}`), createBlock("muted", explanation), letterPanel];
+  }
+  const hasTraps = description.details.recent_traps.length > 0;
   return [
     createHeading(description),
     createFigures(description),
+    ...(hasTraps ? [createPanel("Recent traps", createTrapTable(description))] : []),
     createBlock(
       "columns",
       createPanel("History", createHistoryTable(description)),
       createPanel("Interface", createMethodTable(description)),
-      createPanel("First watchers and timers", watchers),
-      createPanel("Oldest dead letters", deadLetters),
+      createPanel("First watchers and timers", watchers, createListPager("watchers_after", description.watchers)),
+      letterPanel,
     ),
-    createPanel("Latest log records", logs),
+    createPanel("Latest log records", logs, createListPager("logs_before", description.logs)),
   ];
 }
 
@@ -124,7 +170,8 @@ export function createComponentView(component) {
   return {
     element,
     refreshIntervalMs: 3000,
-    getPath: () => `components/${encodeURIComponent(component)}`,
+    getPath: () =>
+      `components/${encodeURIComponent(component)}?${selectParameters(["letters_after", "logs_before", "watchers_after"])}`,
     render: (description) => updateChildren(element, createSections(description)),
   };
 }

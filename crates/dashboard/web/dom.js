@@ -12,11 +12,22 @@ const SEVERITIES = {
   healthy: "good",
   running: "good",
   complete: "good",
+  completed: "good",
+  passed: "good",
+  upgraded: "good",
+  planning: "active",
+  soaking: "active",
+  upgrading: "active",
   rejecting: "active",
   sweeping: "active",
   unreachable: "bad",
   unavailable: "bad",
   failed: "bad",
+  halted: "bad",
+  "more failures": "bad",
+  slower: "bad",
+  pending: "muted",
+  "no baseline": "muted",
   terminated: "muted",
 };
 
@@ -31,6 +42,11 @@ export function createElement(tag, properties = {}, ...children) {
   Object.assign(element, properties);
   element.append(...children);
   return element;
+}
+
+/** @param {string} id */
+export function getElement(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
 }
 
 /**
@@ -62,6 +78,11 @@ export function createComponentLink(component, name) {
   return createElement("a", { href: `#/components/${component}` }, name ?? component);
 }
 
+/** @param {number} shard */
+export function createShardLink(shard) {
+  return createElement("a", { href: `#/components?shard=${shard}&order=load` }, String(shard));
+}
+
 /**
  * @param {string} title
  * @param {...Child} children
@@ -71,11 +92,14 @@ export function createPanel(title, ...children) {
   return createElement("section", { className: "panel", ariaLabel: title }, heading, ...children);
 }
 
-/** @param {[title: string, value: string, severity?: string][]} figures */
+/** @param {[title: string, value: string, severity?: string, href?: string][]} figures */
 export function createTiles(figures) {
-  const tiles = figures.map(([title, value, severity = ""]) =>
-    createBlock("panel tile", createBlock("muted", title), createBlock(`figure ${severity}`, value)),
-  );
+  const tiles = figures.map(([title, value, severity = "", href]) => {
+    const children = [createBlock("muted", title), createBlock(`figure ${severity}`, value)];
+    return href
+      ? createElement("a", { className: "panel tile", href }, ...children)
+      : createBlock("panel tile", ...children);
+  });
   return createBlock("tiles", ...tiles);
 }
 

@@ -40,6 +40,11 @@ export function formatQuantity(value, unitSize, suffix) {
   return value === null ? MISSING : formatCount(value / unitSize) + suffix;
 }
 
+/** @param {number} fraction */
+export function formatPercentage(fraction) {
+  return Number.isFinite(fraction) ? `${THREE_DIGITS.format(100 * fraction)}%` : MISSING;
+}
+
 /** @param {number} unixTimeUs */
 export function formatTime(unixTimeUs) {
   return new Date(unixTimeUs / 1000).toLocaleTimeString("en-GB");

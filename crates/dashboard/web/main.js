@@ -5,21 +5,16 @@
 import { AccessError, fetchData, forgetToken, hasToken, storeToken } from "./api.js";
 import { createComponentView } from "./component-details.js";
 import { createComponentListView } from "./component-list.js";
+import { getElement } from "./dom.js";
+import { recordFreshData, setOtherNodes, showError, startWaiting } from "./freshness.js";
+import { parseLocation } from "./location.js";
 import { createOverviewView } from "./overview.js";
+import { createRolloutListView, createRolloutView } from "./rollouts.js";
 
 /** @type {View<unknown> | null} */
 let view = null;
+let viewPath = "";
 let polling = new AbortController();
-
-/** @param {string} id */
-function getElement(id) {
-  return /** @type {HTMLElement} */ (document.getElementById(id));
-}
-
-/** @param {string} message Empty to hide the previous one. */
-function showError(message) {
-  Object.assign(getElement("error"), { textContent: message, hidden: !message });
-}
 
 /**
  * Refreshes `polledView` until `signal` aborts or the tab is hidden.
@@ -31,8 +26,7 @@ async function pollView(polledView, signal) {
     try {
       const data = await fetchData(polledView.getPath(), signal);
       signal.throwIfAborted();
-      polledView.render(data);
-      showError("");
+      if (polledView.render(data) !== false) recordFreshData(polledView.refreshIntervalMs);
     } catch (error) {
       if (signal.aborted) return;
       const { message } = /** @type {Error} */ (error);
@@ -49,20 +43,39 @@ function restartPolling() {
   if (view) pollView(view, polling.signal);
 }
 
-function showCurrentView() {
-  const [, section, component] = location.hash.split("/");
-  const isOverview = section !== "components";
-  if (!hasToken()) view = null;
-  else if (isOverview) view = createOverviewView();
-  else view = component ? createComponentView(component) : createComponentListView(restartPolling);
+/** The view's own request reports any failure. */
+function loadOtherNodes() {
+  fetchData("nodes", new AbortController().signal).then(
+    (addresses) => setOtherNodes(/** @type {Record<string, string>} */ (addresses)),
+    () => {},
+  );
+}
 
-  getElement("overview-link").ariaCurrent = isOverview ? "page" : null;
-  getElement("components-link").ariaCurrent = isOverview ? null : "page";
+/**
+ * @param {string} section
+ * @param {string} id
+ * @returns {View<unknown>}
+ */
+function createView(section, id) {
+  if (section === "components") return id ? createComponentView(id) : createComponentListView(restartPolling);
+  if (section === "rollouts") return id ? createRolloutView(id) : createRolloutListView();
+  return createOverviewView();
+}
+
+function showCurrentView() {
+  const { path, section, id } = parseLocation();
+  // Another page of a list keeps the view, and so the scroll position.
+  if (view && path === viewPath && hasToken()) return restartPolling();
+  [view, viewPath] = [hasToken() ? createView(section, id) : null, path];
+  for (const link of getElement("navigation").querySelectorAll("a")) {
+    link.ariaCurrent = link.hash === `#/${section}` ? "page" : null;
+  }
   getElement("navigation").hidden = !view;
   getElement("sign-in").hidden = Boolean(view);
   getElement("view").replaceChildren(view?.element ?? "");
-  showError("");
+  startWaiting(view?.refreshIntervalMs ?? null);
   restartPolling();
+  if (view) loadOtherNodes();
 }
 
 function signOut() {

@@ -4,8 +4,19 @@
 /** @import { Series } from "./chart.js" */
 
 import { createChart, createLatencyAxis, createRateAxis } from "./chart.js";
-import { createBadge, createBlock, createPanel, createSpan, createTable, createTiles, updateChildren } from "./dom.js";
+import {
+  createBadge,
+  createBlock,
+  createElement,
+  createPanel,
+  createShardLink,
+  createSpan,
+  createTable,
+  createTiles,
+  updateChildren,
+} from "./dom.js";
 import { formatCount, formatDuration, formatQuantity } from "./format.js";
+import { createRolloutTable } from "./rollouts.js";
 import { createUpgradePanel } from "./upgrades.js";
 
 /** @type {Series[]} */
@@ -16,6 +27,7 @@ const LATENCY_SERIES = [
 /** @type {Series[]} */
 const RATE_SERIES = [
   { title: "upgrade rejections", className: "tertiary", key: "rejection_rate" },
+  { title: "traps", className: "alarm", key: "trap_rate" },
   { title: "messages", className: "primary", key: "message_rate" },
   { title: "client calls", className: "secondary", key: "call_rate" },
 ];
@@ -34,10 +46,28 @@ function sortProblemsFirst(rows, isNormal) {
   return rows.toSorted((first, second) => Number(isNormal(first)) - Number(isNormal(second)));
 }
 
+/**
+ * @param {number | null | undefined} sum
+ * @param {boolean | undefined} isPartial Some shard has not answered, so `sum` is a lower bound.
+ */
+function formatSum(sum, isPartial) {
+  if (!isPartial) return formatCount(sum);
+  return sum ? `≥ ${formatCount(sum)}` : formatCount(null);
+}
+
 /** @param {Overview} overview */
-function createSummary({ nodes, shards, samples }) {
+function createSummary({ nodes, shards, samples, problems }) {
   const sample = samples.at(-1);
-  const queuedCount = shards.reduce((sum, shard) => sum + (shard.statistics?.queued_event_count ?? 0), 0);
+  const kernelShards = shards.filter((shard) => shard.summary.shard !== 0);
+  const queueLengths = kernelShards.flatMap((shard) => shard.statistics?.queued_event_count ?? []);
+  const queuedCount = queueLengths.reduce((sum, length) => sum + length, 0);
+  /** @type {(title: string, count: number | undefined, parameter: string) => [string, string, string, string]} */
+  const createProblemTile = (title, count, parameter) => [
+    title,
+    formatSum(count, problems?.is_partial),
+    count ? "bad" : "",
+    `#/components?${parameter}`,
+  ];
   return createTiles([
     ["Nodes ready", `${nodes.filter(isReady).length} / ${nodes.length}`, nodes.every(isReady) ? "good" : "bad"],
     [
@@ -45,10 +75,18 @@ function createSummary({ nodes, shards, samples }) {
       `${shards.filter(isHealthy).length} / ${shards.length}`,
       shards.every(isHealthy) ? "good" : "bad",
     ],
-    ["Messages per second", formatCount(sample?.message_rate)],
-    ["Queued events", formatCount(queuedCount)],
+    ["Messages/s", formatSum(sample?.message_rate, sample?.is_partial)],
+    [
+      "Queued events",
+      formatSum(queuedCount, queueLengths.length < kernelShards.length),
+      "",
+      "#/components?order=queue",
+    ],
     ["Call latency p50", formatDuration(sample?.p50_us)],
     ["Call latency p99", formatDuration(sample?.p99_us)],
+    createProblemTile("Suspended", problems?.counts.suspended_count, "query=suspended"),
+    createProblemTile("Traps", problems?.counts.trap_count, "order=traps"),
+    createProblemTile("Dead letters", problems?.counts.dead_letter_count, "order=dead_letters"),
   ]);
 }
 
@@ -57,8 +95,13 @@ function createNodeTable(nodes) {
   return createTable(sortProblemsFirst(nodes, isReady), [
     ["Node", "", (node) => String(node.node)],
     ["State", "", (node) => createBadge(node.state)],
-    ["Address", "code", (node) => node.descriptor.client_address],
-    ["Leads", "number", (node) => `${node.leader_count} of ${node.replica_count}`],
+    [
+      "Address",
+      "code",
+      ({ descriptor: { client_address } }) =>
+        createElement("a", { href: `https://${client_address}/dashboard` }, client_address),
+    ],
+    ["Leads", "number", (node) => `${formatCount(node.leader_count)} of ${node.replica_count}`],
     ["Calls/s", "number", (node) => formatCount(node.call_rate)],
     ["CPU", "number", (node) => formatQuantity(node.cpu_us_per_s, 1e4, "%")],
     ["Memory", "number", (node) => formatQuantity(node.rss_bytes, 1e6, " MB")],
@@ -69,7 +112,7 @@ function createNodeTable(nodes) {
 /** @param {Shard} shard */
 function describeShard({ summary, is_dedicated }) {
   const role = summary.shard === 0 ? " control" : is_dedicated ? " dedicated" : "";
-  return [String(summary.shard), createSpan("muted", role)];
+  return [summary.shard === 0 ? "0" : createShardLink(summary.shard), createSpan("muted", role)];
 }
 
 /** @param {Shard} shard */
@@ -85,6 +128,7 @@ function createShardTable(shards) {
     ["Leader", "", ({ summary }) => String(summary.leader ?? "none")],
     ["Replicas", "", ({ summary }) => summary.replicas.join(", ")],
     ["Messages/s", "number", (shard) => formatCount(shard.message_rate)],
+    ["Load", "number", (shard) => formatQuantity(shard.statistics?.load_percent ?? null, 1, "%")],
     ["Queued", "number", (shard) => formatCount(shard.statistics?.queued_event_count)],
     ["Outbox", "number", (shard) => formatCount(shard.statistics?.outbox_row_count)],
   ]);
@@ -97,11 +141,13 @@ function createSections(overview) {
     createPanel("Call latency", createChart(overview, LATENCY_SERIES, createLatencyAxis, 210)),
     createPanel("Throughput per second", createChart(overview, RATE_SERIES, createRateAxis, 150)),
   );
+  const rollouts = overview.rollouts ?? [];
   const nodes = createPanel("Nodes", createNodeTable(overview.nodes));
   const shards = createPanel("Shards", createShardTable(overview.shards));
   return [
-    createSummary(overview),
-    createBlock("columns activity", charts, createUpgradePanel(overview.upgrades)),
+    createBlock("summary", createSummary(overview)),
+    ...(rollouts.length > 0 ? [createPanel("Rollouts", createRolloutTable(rollouts))] : []),
+    createBlock("columns activity", charts, createUpgradePanel(overview.upgrades, rollouts)),
     createBlock("columns", nodes, shards),
   ];
 }
@@ -115,8 +161,9 @@ export function createOverviewView() {
     refreshIntervalMs: 1000,
     getPath: () => "overview",
     render(overview) {
-      if (overview.unix_time_us !== renderedTimeUs) updateChildren(element, createSections(overview));
-      renderedTimeUs = overview.unix_time_us;
+      if (overview.unix_time_us === renderedTimeUs) return false;
+      updateChildren(element, createSections(overview));
+      [renderedTimeUs, this.refreshIntervalMs] = [overview.unix_time_us, overview.interval_ms];
     },
   };
 }

@@ -40,6 +40,48 @@ fn each_call_of_an_operator_has_one_record_and_other_tokens_have_none() {
 }
 
 #[test]
+fn release_token_releases_and_rolls_back_only_its_components() {
+    let mut cluster = TestCluster::start(1);
+    cluster.run("deploy own counter_v1.wasm --label tier=a");
+    cluster.run("deploy other counter_v1.wasm --label tier=b");
+    let start = "rollout start counter_v2.wasm --stages 100% --allow-irreversible";
+    cluster.run(&format!("{start} --label tier=b"));
+    let operator_config = cluster.config_path.clone();
+    cluster.switch_to_new_token("pipeline", "--release --label tier=a --expires 1h");
+    cluster.run("upload counter_v2.wasm");
+    for arguments in [
+        &format!("{start} --from counter_v1.wasm"),
+        &format!("{start} --label tier=b"),
+        &format!("{start} --label tier=b --dry-run"),
+        &format!(r#"{start} --label tier=a {{"x":{{"$ref":"spawner"}}}}"#),
+        "rollout rollback 1",
+        "rollout abort 1",
+        "call own get",
+        "upgrade own counter_v2.wasm",
+        "deploy new counter_v1.wasm --label tier=a",
+        "terminate own",
+        "suspend own",
+        "state own",
+        "list",
+        "audit",
+        "token create escalation --operator",
+    ] {
+        cluster.assert_failure(arguments, "permission denied");
+    }
+    let client = HttpClient::new(&cluster, 1);
+    client.post_json("components/own/call/get", json!({}), 403);
+    client.post_json("rollouts", json!({"rollback_of": 1}), 403);
+    client.post_json("tokens", json!({"label": "escalation", "grant": "operator"}), 403);
+    cluster.run(&format!("{start} --label tier=a"));
+    cluster.run("rollout rollback 2 --allow-removed-methods");
+    cluster.config_path = operator_config;
+    let incarnations = ["own", "other"]
+        .map(|name| cluster.run_json(&format!("inspect {name}"))["summary"]["incarnation"].take());
+    assert_eq!(incarnations, [3, 2]);
+    assert_contains(&cluster.run("audit"), "(pipeline) ");
+}
+
+#[test]
 fn expired_token_is_refused_and_its_sessions_end() {
     let mut cluster = TestCluster::start(1);
     cluster.run("deploy counter counter_v1.wasm");
