@@ -1,14 +1,13 @@
-//! The destination of a move. It stores nothing before the `Departure`, and can refuse nothing after it.
+//! The destination of a move. It keeps nothing of an offer before the `Departure`, and can refuse nothing after it.
 
-use std::{collections::BTreeSet, task::Poll, time::Duration};
+use std::{collections::BTreeSet, task::Poll};
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::services::MoveReport;
-use vatwork_types::{ComponentId, MonotonicTime, ShardId};
+use vatwork_types::{ComponentId, ShardId};
 
 use super::{
-    MOVE_TASK, MoveSignal, REVIEW_DELAY, departures::AttemptId, image::ImageOffer,
-    policy::MoveHint, requests::Requester,
+    MoveSignal, departures::AttemptId, image::ImageOffer, policy::MoveHint, requests::Requester,
 };
 use crate::{
     Kernel,
@@ -17,9 +16,6 @@ use crate::{
         schema::ArrivalKey,
     },
 };
-
-/// Precedes the source's timeout, so that the error names the cause.
-const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// What the destination needs once the image is complete.
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,13 +28,6 @@ pub struct Arrival {
     pub(super) stop_unix_us: u64,
 }
 
-pub(super) struct PendingOffer {
-    source: ShardId,
-    id: AttemptId,
-    offer: ImageOffer,
-    deadline: MonotonicTime,
-}
-
 impl Kernel {
     pub(super) fn receive_offer(
         &mut self,
@@ -48,43 +37,16 @@ impl Kernel {
         offer: ImageOffer,
         hint: Option<MoveHint>,
     ) {
-        if let Some(Err(cause)) = hint.map(|_| self.admit_move()) {
-            return self.send_move_signal(
-                source,
-                component,
-                MoveSignal::OfferAnswer(id, Err(cause)),
-            );
-        }
+        let admission = hint.map_or(Ok(()), |_| self.admit_move());
+        let answer = admission.and_then(|()| match self.accept_image_offer(component, &offer) {
+            Poll::Ready(result) => result.map(Some),
+            Poll::Pending => Ok(None),
+        });
         // As the source's child, this shard would keep every former host in the tree.
-        self.request_introduction(component);
-        let deadline = self.now.monotonic + OFFER_TIMEOUT;
-        self.answer_offer(component, PendingOffer { source, id, offer, deadline });
-    }
-
-    fn answer_offer(&mut self, component: ComponentId, pending: PendingOffer) {
-        let answer = match self.accept_image_offer(component, &pending.offer) {
-            Poll::Ready(answer) => answer,
-            Poll::Pending if pending.deadline <= self.now.monotonic => {
-                Err("it has not loaded the component's modules in time".to_owned())
-            }
-            Poll::Pending => {
-                self.moves.pending_offers.insert(component, pending);
-                return self.wake_task_at(MOVE_TASK, self.now.monotonic + REVIEW_DELAY);
-            }
-        };
-        self.send_move_signal(
-            pending.source,
-            component,
-            MoveSignal::OfferAnswer(pending.id, answer),
-        );
-    }
-
-    /// Returns when to call this again.
-    pub(super) fn review_pending_offers(&mut self) -> Option<MonotonicTime> {
-        for (component, pending) in std::mem::take(&mut self.moves.pending_offers) {
-            self.answer_offer(component, pending);
+        if matches!(&answer, Ok(Some(request)) if request.is_complete()) {
+            self.request_introduction(component);
         }
-        (!self.moves.pending_offers.is_empty()).then(|| self.now.monotonic + REVIEW_DELAY)
+        self.send_move_signal(source, component, MoveSignal::OfferAnswer(id, answer));
     }
 
     pub(super) fn begin_arrival(&mut self, component: ComponentId, arrival: Arrival) {

@@ -13,8 +13,8 @@ use vatwork_abi::services::ServiceError;
 use vatwork_types::{ComponentId, MonotonicTime, ShardId};
 
 use super::{
-    Arrival, MOVE_TASK, MoveSignal, REVIEW_DELAY, image::ImageRequest, policy::MoveHint,
-    requests::Requester, routes::HoldAnswer,
+    Arrival, MOVE_TASK, MoveSignal, image::ImageRequest, policy::MoveHint, requests::Requester,
+    routes::HoldAnswer,
 };
 use crate::{
     Kernel,
@@ -26,7 +26,11 @@ use crate::{
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A longer `max_pause` is for the transfer of the rows, and not for an unavailable shard.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(5);
-/// Like [`REVIEW_DELAY`], while the component is stopped. Answers and acknowledgements wake the task at once.
+/// Separates the offers to a destination that is compiling.
+const OFFER_DELAY: Duration = Duration::from_millis(20);
+/// How often a move checks the conditions whose end wakes no task, while its component runs.
+const REVIEW_DELAY: Duration = Duration::from_millis(5);
+/// The same while the component is stopped. Answers and acknowledgements wake the task at once.
 const STOPPED_REVIEW_DELAY: Duration = Duration::from_millis(1);
 
 /// Unique within a source.
@@ -57,6 +61,8 @@ pub(super) struct Departure {
     /// The offer describes the modules of this incarnation.
     incarnation: vatwork_abi::Incarnation,
     request: Option<ImageRequest>,
+    /// When to repeat the offer. `None` while one is unanswered.
+    offer_time: Option<MonotonicTime>,
     /// For each peer, the segments before this one are acknowledged or have no item of the component.
     outbox_cursors: BTreeMap<ShardId, u64>,
     /// For each edge of the tree, its `Hold` items minus their answers. An answer can precede its parent's. Never 0.
@@ -142,6 +148,7 @@ impl Kernel {
             deadline: self.now.monotonic + PREPARATION_TIMEOUT,
             incarnation,
             request: None,
+            offer_time: None,
 
             outbox_cursors: BTreeMap::new(),
             unanswered_edges: BTreeMap::new(),
@@ -164,7 +171,7 @@ impl Kernel {
         &mut self,
         component: ComponentId,
         id: AttemptId,
-        answer: Result<ImageRequest, String>,
+        answer: Result<Option<ImageRequest>, String>,
     ) {
         let holder = self.get_holder_id(component);
         let Some(departure) = self.moves.departures.get_mut(&holder) else { return };
@@ -172,7 +179,8 @@ impl Kernel {
             return;
         }
         match answer {
-            Ok(request) => departure.request = Some(request),
+            Ok(None) => departure.offer_time = Some(self.now.monotonic + OFFER_DELAY),
+            Ok(request) => departure.request = request,
             Err(cause) => {
                 departure.failure =
                     Some(format!("shard={} refused it: {cause}", departure.destination))
@@ -233,7 +241,7 @@ impl Kernel {
             }
         }
         let get_review_time = |departure: &Departure| match departure.phase {
-            Phase::Offer => departure.deadline,
+            Phase::Offer => departure.offer_time.unwrap_or(departure.deadline),
             Phase::Preparation => self.now.monotonic + REVIEW_DELAY,
             Phase::Stop | Phase::Hold => self.now.monotonic + STOPPED_REVIEW_DELAY,
         };
@@ -255,10 +263,13 @@ impl Kernel {
         if departure.phase == Phase::Offer {
             if let Some(request) = departure.request.take_if(|request| !request.is_complete()) {
                 self.send_image_prerequisites(component, destination, &request);
+                departure.deadline = self.now.monotonic + PREPARATION_TIMEOUT;
+                departure.offer_time = Some(self.now.monotonic);
+            }
+            if departure.offer_time.take_if(|time| *time <= self.now.monotonic).is_some() {
                 let signal =
                     MoveSignal::Offer(departure.id, self.create_image_offer(component), None);
                 self.send_move_signal(destination, id, signal);
-                departure.deadline = self.now.monotonic + PREPARATION_TIMEOUT;
             }
             wait_for(
                 departure.request.is_none(),

@@ -39,7 +39,7 @@ pub mod policy;
 mod requests;
 mod routes;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 pub use arrivals::Arrival;
 use rustc_hash::FxHashSet;
@@ -47,7 +47,6 @@ use serde::{Deserialize, Serialize};
 use vatwork_types::{ComponentId, ShardId};
 
 use self::{
-    arrivals::PendingOffer,
     departures::{AttemptId, Departure},
     held_messages::HeldQueues,
     image::{ImageOffer, ImageRequest},
@@ -63,14 +62,13 @@ use crate::{
 };
 
 const MOVE_TASK: Task = Task::for_shard(TaskKind::Moves, WorkClass::Foreground);
-/// How often a move checks the conditions whose end wakes no task, while its component runs.
-const REVIEW_DELAY: Duration = Duration::from_millis(5);
 
 /// What one shard tells another about the location of one component.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum MoveSignal {
     Offer(AttemptId, ImageOffer, Option<MoveHint>),
-    OfferAnswer(AttemptId, Result<ImageRequest, String>),
+    /// `None` while the destination compiles a module. The source then repeats its offer.
+    OfferAnswer(AttemptId, Result<Option<ImageRequest>, String>),
     /// Goes from the source to its children and to the home, and then along every edge of the tree.
     Hold {
         version: u64,
@@ -102,7 +100,7 @@ pub struct Moves {
     attempt_count: u64,
     /// The components that an earlier leader has stopped.
     interrupted: Vec<ComponentId>,
-    pending_offers: BTreeMap<ComponentId, PendingOffer>,
+
     held_queues: HeldQueues,
     images: image::Images,
     /// The components that begin no delivery.
@@ -141,10 +139,10 @@ impl Kernel {
 
     pub(crate) fn run_move_step(&mut self) -> TaskState {
         self.abort_interrupted_moves();
-        let review_times = [self.advance_departures(), self.review_pending_offers()];
+        let review_time = self.advance_departures();
         match self.release_held_messages() {
             true => TaskState::Ready,
-            false => TaskState::from_deadline(review_times.into_iter().flatten().min()),
+            false => TaskState::from_deadline(review_time),
         }
     }
 

@@ -129,3 +129,17 @@ fn components_that_send_to_each_other_exchange_their_shards() {
         }
     }
 }
+
+#[test]
+fn failover_of_a_destination_that_lacks_the_module_aborts_nothing() {
+    for round_count in 0..2 * MOVE_ROUND_COUNT {
+        let mut client = Client::new(3);
+        let counter = client.spawn_service(2);
+        let request_id = client.submit_move(counter.admin, 3, 5000);
+        client.run_for(round_count * ROUND_TIME);
+        client.restart_leader(3);
+        let result = client.wait_for_move(request_id);
+        assert!(result.is_ok(), "round_count={round_count} {result:?}");
+        assert_eq!(client.call_method::<u64>(counter.root, "add", 1), 1);
+    }
+}
