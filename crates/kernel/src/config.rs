@@ -64,9 +64,9 @@ pub struct KernelConfig {
 
     /// Longest delay of a repeatedly retried call's rejection. Zero disables back-off.
     pub max_rejection_backoff: Duration,
-    /// An ended incarnation with this many resolvers has them removed by one range deletion. Many
-    /// range tombstones would slow the state store's reads.
-    pub min_range_deletion_resolver_count: u64,
+    /// This many resolvers of an ended incarnation, or elements of a component that moves, are removed
+    /// by one range deletion. Many range tombstones would slow the state store's reads.
+    pub min_range_deletion_row_count: u64,
     /// The most rows that a sweep handles at once, and its pause after them. Test drivers change
     /// these to observe a sweep in progress.
     pub sweep_step_row_count: usize,
@@ -103,7 +103,7 @@ impl Default for KernelConfig {
             max_promise_queue_length: 16_384,
             queue_budget_bytes: 24 << 20,
             max_rejection_backoff: Duration::from_secs(1),
-            min_range_deletion_resolver_count: 4096,
+            min_range_deletion_row_count: 4096,
             sweep_step_row_count: 128,
             sweep_step_delay: Duration::ZERO,
         }

@@ -236,7 +236,7 @@ fn generate_kernel_config(random: &mut impl Rng) -> KernelConfig {
         queue_budget_bytes: choose_value(random, [4 << 10, 16 << 10, 1 << 20]),
         sweep_step_row_count: choose_value(random, [1, defaults.sweep_step_row_count]),
         flow_credit_bytes: choose_value(random, [1000, 4000, defaults.flow_credit_bytes]),
-        min_range_deletion_resolver_count: 2,
+        min_range_deletion_row_count: 2,
         sweep_step_delay,
         ..defaults
     }

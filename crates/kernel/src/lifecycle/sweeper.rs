@@ -148,7 +148,7 @@ impl Kernel {
         counts.transient_bytes = 0;
         // A durable resolver could lie among the others.
         let deletes_range = counts.durable_resolvers == 0
-            && resolver_count >= self.config.min_range_deletion_resolver_count;
+            && resolver_count >= self.config.min_range_deletion_row_count;
         let get_key = |phase| SweepKey(component, phase, ended);
         if resolver_count > 0 {
             let range = KeyRange::from_prefix::<EntryKey>((component, NameKind::Resolver, ended));

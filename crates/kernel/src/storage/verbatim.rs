@@ -19,8 +19,16 @@ pub struct EncodedRow {
     pub value: ByteBuf,
 }
 
-/// Sets the row with an encoded key to an encoded value, or deletes it.
-type RowWriter = fn(&mut Store, &[u8], Option<&[u8]>);
+#[derive(Clone, Copy)]
+enum RowChange<'a> {
+    Put(&'a [u8]),
+    Delete,
+    /// Removes the row from the cache only.
+    Evict,
+}
+
+/// Changes the row with an encoded key.
+type RowWriter = fn(&mut Store, &[u8], RowChange);
 
 pub struct Table {
     pub tag: u8,
@@ -50,12 +58,13 @@ impl Table {
     }
 }
 
-fn write_row<K: Key>(store: &mut Store, key: &[u8], value: Option<&[u8]>) {
-    match value {
-        Some(value) => {
+fn write_row<K: Key>(store: &mut Store, key: &[u8], change: RowChange) {
+    match change {
+        RowChange::Put(value) => {
             K::select_cache(&mut store.caches).put_encoded(&mut store.backend, key, value)
         }
-        None => store.delete(K::from_bytes(key)),
+        RowChange::Delete => store.delete(K::from_bytes(key)),
+        RowChange::Evict => store.evict_row(K::from_bytes(key)),
     }
 }
 
@@ -68,23 +77,28 @@ pub fn find_verbatim_table(tag: u8) -> Option<&'static Table> {
 }
 
 impl Store {
-    /// Removes some of the first rows of `range`, which belong to `holder`, and advances it.
+    /// Removes some of the first rows of `range`, which belong to `holder`, and advances it. With `deletes_range`, they
+    /// stay in the state store until one range deletion follows the last.
     pub fn take_verbatim_rows(
         &mut self,
         table: &Table,
         holder: HolderId,
         range: &mut KeyRange,
+        deletes_range: bool,
     ) -> Vec<EncodedRow> {
         let (flush_rows, write_row) =
             table.flush_rows.zip(table.write_row).expect("it is verbatim");
         flush_rows(self);
-        let prefix_length = KeyRange::from_holder(table.tag, holder).start.len();
+        let whole_range = KeyRange::from_holder(table.tag, holder);
         let rows = self.scan_bounded_rows(range, PAGE_ROW_COUNT, |key, value| {
             (key.to_vec(), ByteBuf::from(value))
         });
+        if deletes_range && range.is_empty() {
+            self.delete_range(&whole_range.start, &whole_range.end);
+        }
         let take_row = |(mut key, value): (Vec<u8>, ByteBuf)| {
-            write_row(self, &key, None);
-            key.drain(..prefix_length);
+            write_row(self, &key, if deletes_range { RowChange::Evict } else { RowChange::Delete });
+            key.drain(..whole_range.start.len());
             EncodedRow { key: key.into(), value }
         };
         rows.into_iter().map(take_row).collect()
@@ -97,7 +111,7 @@ impl Store {
         for row in rows {
             key.truncate(prefix_length);
             key.extend_from_slice(&row.key);
-            write_row(self, &key, Some(&row.value));
+            write_row(self, &key, RowChange::Put(&row.value));
         }
     }
 

@@ -59,6 +59,8 @@ pub struct Export {
     pub(super) schemas: Rc<[SchemaOwner]>,
     key_scope: ComponentId,
     has_copied_keys: bool,
+    /// Its elements are deleted after the last has left, by one range deletion.
+    has_many_elements: bool,
     stage: Stage,
     /// The rows of the stage's table that are yet to be read.
     pub(super) remaining: KeyRange,
@@ -110,6 +112,9 @@ impl Kernel {
             schemas: header.component.schemas.clone(),
             key_scope,
             has_copied_keys: self.end_key_copy(key_scope, destination),
+            has_many_elements: header.usage.live.durable_elements
+                + header.usage.live.transient_elements
+                >= self.config.min_range_deletion_row_count,
             stage: Stage::CountObjects,
             remaining: KeyRange::from_prefix::<EntryKey>((holder, NameKind::Object)),
             has_objects: false,
@@ -246,7 +251,13 @@ impl Kernel {
             Stage::Verbatim(tag) => {
                 let table = find_verbatim_table(tag).expect("stage names a verbatim table");
                 let Exporter { component, export, buffer } = exporter;
-                let rows = self.store.take_verbatim_rows(table, *component, &mut export.remaining);
+                let deletes_range = tag == ElementKey::TAG && export.has_many_elements;
+                let rows = self.store.take_verbatim_rows(
+                    table,
+                    *component,
+                    &mut export.remaining,
+                    deletes_range,
+                );
                 if !rows.is_empty() {
                     self.append_row(buffer, Row::Verbatim(tag, rows));
                 }

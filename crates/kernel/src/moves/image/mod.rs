@@ -1,6 +1,7 @@
 //! Transfers a stopped component's rows, its *image*, in pages. See `journal/design/component-images.md`.
 //!
-//! Invariant: each row is in the source, in a page in the channel, or in the destination. A page is an ordinary item,
+//! Invariant: each row is in the source, in a page in the channel, or in the destination, except that many
+//! elements are deleted together, after the last has left. A page is an ordinary item,
 //! whose references the source counts on the destination's behalf. One task of the source fills the pages, and its
 //! cursor commits with them. The destination applies each page as it arrives.
 //!

@@ -4,8 +4,20 @@ use vatwork_abi::{codec::Slot, *};
 
 use crate::support::*;
 
-const METHODS: [&str; 10] =
-    ["fill", "chain", "sum", "open", "settle", "send_notes", "note", "follow", "join", "defer"];
+const METHODS: [&str; 12] = [
+    "fill",
+    "truncate",
+    "scan",
+    "chain",
+    "sum",
+    "open",
+    "settle",
+    "send_notes",
+    "note",
+    "follow",
+    "join",
+    "defer",
+];
 
 pub fn register_ledger(client: &mut Client) -> ModuleHash {
     let service = create_service_manifest(1);
@@ -62,6 +74,29 @@ fn run_method(
             let (count, byte_count): (u64, usize) = from_value(&arguments);
             for index in 0..count {
                 append_record(guest, collections[0], to_record(format!("{index:0byte_count$}")))?;
+            }
+        }
+        "truncate" => {
+            for index in
+                from_value::<u64>(&arguments)..list_records(guest, collections[0])?.len() as u64
+            {
+                let key = index.to_be_bytes().to_vec().into();
+                guest.run_syscall(Syscall::RemoveEntry { collection: collections[0], key })?;
+            }
+        }
+        // Returns whether there is an element from the given index on.
+        "scan" => {
+            let mut start = from_value::<u64>(&arguments).to_be_bytes().to_vec().into();
+            loop {
+                match guest.run_syscall(Syscall::ScanEntries {
+                    collection: collections[0],
+                    start,
+                    end: None,
+                    limit: 1,
+                })? {
+                    SyscallResult::ScanInterrupted { start: next } => start = next,
+                    result => return Ok(to_value(result != SyscallResult::Entries(Vec::new()))),
+                }
             }
         }
         // Each object is named by an element and by the next object.

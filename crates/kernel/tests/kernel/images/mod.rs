@@ -13,7 +13,14 @@ use crate::{channels::read_log, support::*};
 
 /// With this window, each step of an export waits for a round trip.
 fn create_slow_client() -> Client {
-    Client::with_config(3, KernelConfig { flow_credit_bytes: 1 << 16, ..KernelConfig::default() })
+    Client::with_config(
+        3,
+        KernelConfig {
+            flow_credit_bytes: 1 << 16,
+            min_range_deletion_row_count: 2,
+            ..KernelConfig::default()
+        },
+    )
 }
 
 fn spawn_ledgers<const N: usize>(client: &mut Client, shards: [u32; N]) -> [Spawned; N] {
@@ -40,6 +47,7 @@ fn move_with_interference(
     (0..round_count).for_each(|_| client.run_round());
     let is_running = client.find_final_response(request_id).is_none();
     interfere(client);
+    client.audit_state();
     client.wait_for_move(request_id).unwrap();
     is_running
 }
@@ -192,7 +200,7 @@ fn messages_and_followers_of_a_promise_that_settles_in_any_round_are_served_in_o
         let [ledger, neighbour, decider, target] = spawn_ledgers(&mut client, [2, 2, 2, 1]);
         let [promise]: [Slot; 1] = client.call_method(decider.root, "open", ());
         client.call_method::<()>(ledger.root, "fill", (1000, 100));
-        for (sender, start, end) in [(ledger, 0, 200), (neighbour, 1000, 1020), (ledger, 200, 220)]
+        for (sender, start, end) in [(ledger, 0, 600), (neighbour, 1000, 1020), (ledger, 600, 620)]
         {
             client.call_method::<()>(sender.root, "send_notes", (promise, start, end));
         }
@@ -205,12 +213,12 @@ fn messages_and_followers_of_a_promise_that_settles_in_any_round_are_served_in_o
         for request_id in followers {
             assert_eq!(wait_for_value::<Slot>(&mut client, request_id), target.root);
         }
-        client.call_method::<()>(ledger.root, "send_notes", (promise, 220, 230));
+        client.call_method::<()>(ledger.root, "send_notes", (promise, 620, 630));
         assert_eq!(count_rows(&mut client, "dependencies"), 0);
         let numbers =
             read_log(&mut client, target.root).into_iter().map(|line| line.parse::<u64>().unwrap());
         let numbers: (Vec<u64>, Vec<u64>) = numbers.partition(|number| *number < 1000);
-        assert_eq!(numbers, ((0..230).collect(), (1000..1020).collect()));
+        assert_eq!(numbers, ((0..630).collect(), (1000..1020).collect()));
         is_running
     });
 }
@@ -338,4 +346,39 @@ fn queries_in_any_round_of_a_move_see_all_rows_of_the_component_or_none() {
         }
     }
     assert!(refusal_count > 0);
+}
+
+#[test]
+fn former_host_has_no_stale_cache_of_elements_that_changed_elsewhere() {
+    for min_range_deletion_row_count in [2, 100_000] {
+        let config = KernelConfig { min_range_deletion_row_count, ..KernelConfig::default() };
+        let mut client = Client::with_config(3, config);
+        let [ledger] = spawn_ledgers(&mut client, [2]);
+        client.call_method::<()>(ledger.root, "fill", (900, 10));
+        client.call_method::<()>(ledger.root, "truncate", 300);
+        client.run_until_idle();
+        for (length, added_count) in [(100, 0), (100, 1500), (1600, 0)] {
+            client.call_method::<bool>(ledger.root, "scan", 300);
+            client.call_method::<(u64, u64)>(ledger.root, "sum", ());
+            client.move_component(ledger.admin, 3).unwrap();
+            client.call_method::<()>(ledger.root, "truncate", length);
+            client.call_method::<()>(ledger.root, "fill", (added_count, 20));
+            let expected: (u64, u64) = client.call_method(ledger.root, "sum", ());
+            client.move_component(ledger.admin, 2).unwrap();
+            assert_eq!(client.call_method::<(u64, u64)>(ledger.root, "sum", ()), expected);
+            assert_eq!(client.call_method::<bool>(ledger.root, "scan", 300), expected.0 > 300);
+        }
+        client.call_method::<()>(ledger.root, "truncate", 1);
+        assert_eq!(count_rows(&mut client, "elements"), 1);
+    }
+}
+
+#[test]
+fn move_waits_until_a_dropped_collection_is_deleted() {
+    let mut client = Client::new(3);
+    let [ledger, _] = spawn_ledgers(&mut client, [2, 3]);
+    (0..10).for_each(|_| client.call_method::<()>(ledger.root, "fill", (3000, 10)));
+    client.call_method::<()>(ledger.root, "clear", ());
+    client.move_component(ledger.admin, 3).unwrap();
+    assert_eq!(count_rows(&mut client, "elements"), 0);
 }
