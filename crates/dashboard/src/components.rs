@@ -282,6 +282,7 @@ pub fn summarize_problems(observer: &Arc<Observer>) -> Value {
     cache.refresh_if_stale(scan_components(observer.clone(), search)).get_value().map_or(Value::Null, |scan| {
         json!({
             "counts": scan.problems,
+            "age_ms": scan.start_time.elapsed().as_millis(),
             "is_partial": scan.unavailable_shards.iter().any(|&shard| shard != ShardId::CONTROL),
         })
     })

@@ -276,6 +276,7 @@ describe("the dashboard", () => {
     try {
       await waitForText(page, /^Queued events–$/);
       await waitForText(page, /^Messages\/s–$/);
+      await waitForText(page, /^Suspended–$/);
       await waitForText(getPanel("Nodes"), /^– of \d+$/);
     } finally {
       for (const node of [2, 3]) cluster.signalNode(node, "SIGCONT");

@@ -19,6 +19,7 @@ import { formatCount, formatDuration, formatQuantity } from "./format.js";
 import { createRolloutTable } from "./rollouts.js";
 import { createUpgradePanel } from "./upgrades.js";
 
+const MAX_RECENT_SCAN_AGE_MS = 10_000;
 /** @type {Series[]} */
 const LATENCY_SERIES = [
   { title: "p99", className: "primary", key: "p99_us" },
@@ -61,10 +62,11 @@ function createSummary({ nodes, shards, samples, problems }) {
   const kernelShards = shards.filter((shard) => shard.summary.shard !== 0);
   const queueLengths = kernelShards.flatMap((shard) => shard.statistics?.queued_event_count ?? []);
   const queuedCount = queueLengths.reduce((sum, length) => sum + length, 0);
+  const isPartial = queueLengths.length < kernelShards.length;
   /** @type {(title: string, count: number | undefined, parameter: string) => [string, string, string, string]} */
   const createProblemTile = (title, count, parameter) => [
     title,
-    formatSum(count, problems?.is_partial),
+    formatSum(count, isPartial || problems?.is_partial),
     count ? "bad" : "",
     `#/components?${parameter}`,
   ];
@@ -76,18 +78,25 @@ function createSummary({ nodes, shards, samples, problems }) {
       shards.every(isHealthy) ? "good" : "bad",
     ],
     ["Messages/s", formatSum(sample?.message_rate, sample?.is_partial)],
-    [
-      "Queued events",
-      formatSum(queuedCount, queueLengths.length < kernelShards.length),
-      "",
-      "#/components?order=queue",
-    ],
+    ["Queued events", formatSum(queuedCount, isPartial), "", "#/components?order=queue"],
     ["Call latency p50", formatDuration(sample?.p50_us)],
     ["Call latency p99", formatDuration(sample?.p99_us)],
     createProblemTile("Suspended", problems?.counts.suspended_count, "query=suspended"),
     createProblemTile("Traps", problems?.counts.trap_count, "order=traps"),
     createProblemTile("Dead letters", problems?.counts.dead_letter_count, "order=dead_letters"),
   ]);
+}
+
+/**
+ * A scan of many components is repeated only every few minutes.
+ * @param {Overview} overview
+ */
+function describeScan({ problems }) {
+  if (!problems || problems.age_ms < MAX_RECENT_SCAN_AGE_MS) return "";
+  return createBlock(
+    "muted small number",
+    `Suspended, traps and dead letters as of ${formatCount(problems.age_ms / 1000)} s ago`,
+  );
 }
 
 /** @param {ClusterNode[]} nodes */
@@ -145,10 +154,10 @@ function createSections(overview) {
   const nodes = createPanel("Nodes", createNodeTable(overview.nodes));
   const shards = createPanel("Shards", createShardTable(overview.shards));
   return [
-    createBlock("summary", createSummary(overview)),
+    createBlock("summary", createSummary(overview), describeScan(overview)),
     ...(rollouts.length > 0 ? [createPanel("Rollouts", createRolloutTable(rollouts))] : []),
     createBlock("columns activity", charts, createUpgradePanel(overview.upgrades, rollouts)),
-    createBlock("columns", nodes, shards),
+    createBlock("columns wide", nodes, shards),
   ];
 }
 

@@ -61,6 +61,7 @@ export interface Overview {
   problems: {
     counts: { suspended_count: number; trap_count: number; dead_letter_count: number };
     is_partial: boolean;
+    age_ms: number;
   } | null;
   nodes: ClusterNode[];
   shards: Shard[];

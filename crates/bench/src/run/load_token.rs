@@ -50,7 +50,7 @@ impl LoadToken {
                 Ok(Self { operator_config, nonce, id: token.id })
             }
             // An expiring operator token cannot create it, and nodes of an earlier release lack its grant.
-            Err(error @ (Error::Refused(_) | Error::ResendRefused(_))) => {
+            Err(error @ (Error::Refused(_) | Error::ResendRefused(_) | Error::Protocol(_))) => {
                 progress.print_line(&format!("The load uses the operator's own token: {error}"));
                 Ok(Self { operator_config, nonce: None, id: token.id })
             }
