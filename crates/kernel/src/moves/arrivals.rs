@@ -69,9 +69,11 @@ impl Kernel {
         self.load_imported_ordering(holder);
         self.release_component(component, members);
         self.record_arrival(holder, requester.find_hint());
+        let pause_us = self.now.unix_us.saturating_sub(stop_unix_us);
+        tracing::info!(shard = %self.shard, %component, %source, pause_us, "completed a move");
         if let Requester::Admin { pin } = requester {
             self.set_pinned(holder, pin);
-            let pause_us = self.now.unix_us.saturating_sub(stop_unix_us);
+
             let report = MoveReport { previous_shard: source.0, shard: self.shard.0, pause_us };
             self.answer_move_request(holder, Ok(report));
         }
