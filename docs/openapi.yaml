@@ -203,6 +203,12 @@ paths:
       summary: Do a dry run of every upgrade, and get the totals, `warnings` and `failures`
       requestBody: *plan
       responses: *report
+  /v1/rollouts/shadow:
+    post:
+      operationId: shadowRollout
+      summary: Do a dry run, then run sampled deliveries on the new module for the soak, and get the `shadow_findings` too
+      requestBody: *plan
+      responses: *report
   /v1/rollouts/{rollout}:
     parameters: &rollout
       - { name: rollout, in: path, required: true, schema: { type: integer } }

@@ -51,6 +51,15 @@ The tag moves after the last reachable target, so a halt in any stage leaves it 
 module, and searches that shard once more. A spawn resolves the tag at each attempt of its `start`, not on arrival, so a spawn that waits for its module is not missed.
 Fetching the new module into every shard at the move was rejected: the shards that had the old one have just upgraded their components, and so have the new one.
 
+## Shadow runs
+
+`--shadow` runs both modules on a sampled event just before its delivery, in transactions that are dropped. Comparing with the real delivery instead would save one
+execution, but that can yield, wait for disk space or start again, and its names differ. With a fork of the allocator for each, the two trials are issued the same
+names, so their results, messages and writes compare byte for byte, and the real delivery sees no gap. A kernel test compares a sampled run with a plain one.
+
+The first version answered the request when the run had ended. The client resends an unanswered request after 1 s, so each resend started another run, which
+replaced the samples of the first: it reported none. Plain dry runs were repeated in the same way, unnoticed. The client now polls by a key, which also ends a run whose client has left.
+
 ## Late outcomes and the failure limit
 
 Simulation seed 56869 at 5ebd915 ran a rollout past `max_failure_count`. One command's attempt on the canary failed, and the halt was

@@ -12,7 +12,7 @@ use vatwork_types::{
     control::{ActionBatch, ControlRequest, ControlResponse},
     inspect::{Query, Report},
     request::{RequestBody, RequestError, Response, ShardRequest},
-    rollout::{RolloutPlan, RolloutRequest},
+    rollout::{PreviewRequest, RolloutRequest},
     session::{Capability, CommandId, SessionOperation},
 };
 
@@ -56,7 +56,7 @@ pub(crate) enum Preparation {
         component: ComponentId,
     },
     /// This node answers it.
-    PreviewRollout(Box<RolloutPlan>),
+    PreviewRollout(Box<PreviewRequest>),
 }
 
 /// Who composed a stream's requests.
@@ -160,9 +160,9 @@ pub(crate) fn admit_request(
         return Ok(Admission::Prepare(Preparation::GetGeneration(component)));
     }
     if let RequestBody::Control(ControlRequest::Rollout(request)) = &body
-        && let RolloutRequest::Preview { plan } = &**request
+        && let RolloutRequest::Preview(request) = &**request
     {
-        return Ok(Admission::Prepare(Preparation::PreviewRollout(plan.clone().into())));
+        return Ok(Admission::Prepare(Preparation::PreviewRollout(request.clone().into())));
     }
     // The session's shard checks its own components. This node imports others only in their hosts.
     let imported_component = (body.get_imported_component())
@@ -246,8 +246,8 @@ pub(crate) async fn prepare_request(
             let request = ShardRequest::GetGeneration(component);
             return client.send_to_host(component.shard, request).await.map(Prepared::Answer);
         }
-        Preparation::PreviewRollout(plan) => {
-            let response = gateway.preview_rollout(client, *plan).await?;
+        Preparation::PreviewRollout(request) => {
+            let response = gateway.poll_preview(client, *request).await?;
             return Ok(Prepared::Answer(ControlResponse::Rollout(response).into()));
         }
         Preparation::CheckKey { check, key, body } => {

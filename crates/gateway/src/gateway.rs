@@ -22,6 +22,7 @@ use crate::{
     isolation::Isolation,
     limits::MemoryBudgets,
     outbox::Outbox,
+    rollout_previews::Previews,
     shutdown::Shutdown,
     stalls::StallDetector,
 };
@@ -40,6 +41,7 @@ pub(crate) struct GatewayState {
     pub token_refusals: Notify,
     /// The cluster map or the control group's leader has changed.
     pub rollout_changes: Notify,
+    pub previews: Previews,
     pub stalls: StallDetector,
     pub shutdown: Shutdown,
 }
@@ -70,6 +72,7 @@ impl Gateway {
             isolation,
             token_refusals,
             rollout_changes: Notify::new(),
+            previews: Previews::default(),
             stalls,
             shutdown,
         }))

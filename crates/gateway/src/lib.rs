@@ -23,6 +23,7 @@ mod listener;
 mod local_client;
 mod outbox;
 mod rollout_drivers;
+mod rollout_previews;
 mod server;
 mod shutdown;
 mod stalls;

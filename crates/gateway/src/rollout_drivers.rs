@@ -1,13 +1,10 @@
-//! Runs a driver for each active rollout while this node leads the control group, and the dry runs of its clients.
+//! Runs a driver for each active rollout while this node leads the control group.
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
 use tokio::{task::JoinSet, time::timeout};
-use vatwork_client::{Client, Error, Operator, Result};
-use vatwork_types::{
-    RolloutId, ShardId,
-    rollout::{RolloutPlan, RolloutRequest, RolloutResponse},
-};
+use vatwork_client::{Operator, Result};
+use vatwork_types::{RolloutId, ShardId};
 
 use crate::{Gateway, authentication::Caller};
 
@@ -54,26 +51,8 @@ impl Gateway {
         id
     }
 
-    /// The control group checks `plan` and the authority of the caller, whose client is `client`.
-    pub(crate) async fn preview_rollout(
-        &self,
-        client: &Client,
-        plan: RolloutPlan,
-    ) -> Result<RolloutResponse> {
-        let plan = match Operator::new(client)
-            .send_rollout_request(RolloutRequest::CheckPlan { plan })
-            .await?
-        {
-            RolloutResponse::Plan(plan) => *plan,
-            response => return Err(Error::from_unexpected_response(response)),
-        };
-        let preview =
-            |operator| async move { vatwork_rollouts::preview_rollout(&operator, plan).await };
-        Ok(RolloutResponse::Preview(self.run_as_driver(preview).await?.into()))
-    }
-
     /// Each `task` has a client of its own, whose unanswered requests end with it.
-    async fn run_as_driver<T, F: Future<Output = Result<T>>>(
+    pub(crate) async fn run_as_driver<T, F: Future<Output = Result<T>>>(
         &self,
         task: impl FnOnce(Operator) -> F,
     ) -> Result<T> {

@@ -181,6 +181,15 @@ impl NameAllocator {
         compose_name(kind, lifetime, self.get_name_epoch(holder), serial)
     }
 
+    /// An allocator that issues `holder` the names that this one would, for a transaction that never commits.
+    pub fn fork(&self, holder: HolderId) -> Self {
+        let serials =
+            self.serials.get(&holder).map(|serial| (holder, *serial)).into_iter().collect();
+        let origins =
+            self.origins.get(&holder).map(|origin| (holder, *origin)).into_iter().collect();
+        Self { serials, origins, ..*self }
+    }
+
     /// False for a name that is certainly forged.
     pub fn could_have_issued(&self, holder: HolderId, name: LocalName) -> bool {
         let epoch = self.get_name_epoch(holder);

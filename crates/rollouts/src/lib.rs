@@ -8,6 +8,7 @@ mod comparison;
 mod driver;
 mod preview;
 mod search;
+mod shadow;
 mod shards;
 mod upgrade;
 

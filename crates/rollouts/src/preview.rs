@@ -1,5 +1,7 @@
 //! The dry run of a rollout.
 
+use std::time::Duration;
+
 use futures::{StreamExt, stream};
 use vatwork_client::{Operator, Result};
 use vatwork_types::{
@@ -8,12 +10,17 @@ use vatwork_types::{
     rollout::{MAX_BATCH_SIZE, Rollout, RolloutPlan, RolloutPreview, Target, truncate_text},
 };
 
-use crate::{search::Search, shards::Shards, upgrade::Upgrader};
+use crate::{search::Search, shadow::shadow_targets, shards::Shards, upgrade::Upgrader};
 
 const MAX_SENTENCE_COUNT: usize = 256;
 
 /// `plan` is the result of `RolloutRequest::CheckPlan`.
-pub async fn preview_rollout(operator: &Operator, plan: RolloutPlan) -> Result<RolloutPreview> {
+pub async fn preview_rollout(
+    operator: &Operator,
+    plan: RolloutPlan,
+    is_shadow: bool,
+) -> Result<RolloutPreview> {
+    let duration = Duration::from_millis(plan.soak_duration_ms);
     let (shards, upgrader) = (Shards::new(operator), &Upgrader::new(operator, &plan));
     let concurrency = plan.concurrency.unwrap_or(MAX_BATCH_SIZE);
     let rollout = Rollout::new(RolloutId::default(), 0, plan);
@@ -31,12 +38,14 @@ pub async fn preview_rollout(operator: &Operator, plan: RolloutPlan) -> Result<R
         ..RolloutPreview::default()
     };
     let mut results = stream::iter(targets)
-        .map(|target| async move { (target.component, upgrader.preview_target(target).await) })
+        .map(|target| async move { (target, upgrader.preview_target(target).await) })
         .buffered(concurrency as usize);
-    while let Some((component, result)) = results.next().await {
+    let mut upgradable_targets = Vec::new();
+    while let Some((target, result)) = results.next().await {
         match result? {
             Ok(report) => {
                 preview.upgradable_count += 1;
+                upgradable_targets.push(target);
                 preview.rejected_promise_count += report.rejected_promise_count;
                 preview.abandoned_object_count += report.abandoned_object_count;
                 for (all, sentences) in [
@@ -49,10 +58,13 @@ pub async fn preview_rollout(operator: &Operator, plan: RolloutPlan) -> Result<R
             }
             Err(error) => {
                 preview.failure_count += 1;
-                preview.failures.push((component, truncate_text(error.to_string())));
+                preview.failures.push((target.component, truncate_text(error.to_string())));
                 preview.failures.truncate(MAX_BATCH_SIZE as usize);
             }
         }
+    }
+    if is_shadow && !upgradable_targets.is_empty() {
+        preview.shadow_findings = shadow_targets(&shards, &upgradable_targets, duration).await;
     }
     Ok(preview)
 }

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use vatwork_abi::Incarnation;
-use vatwork_client::{Error, Operator, Result};
+use vatwork_client::{Operator, Result};
 use vatwork_types::{
     ComponentId, ShardId,
     cluster_map::ClusterMap,
@@ -91,34 +91,42 @@ impl Shards {
         incarnations: impl Iterator<Item = (ComponentId, Incarnation)>,
         includes_methods: bool,
     ) -> TargetStates {
-        let elements = incarnations.map(|element| (element, self.get_host(element.0))).collect();
-        let query_shard = |shard, targets: Vec<(ComponentId, Incarnation)>| async move {
+        let read_lookups = |report| match report {
+            Report::TargetStates(lookups) => Some(lookups),
+            _ => None,
+        };
+        let create_query = |targets| Query::TargetStates { targets, includes_methods };
+        self.query_components(incarnations.collect(), create_query, read_lookups).await
+    }
+
+    /// Asks each component's host. The result has no entry if that is silent, and `None` if it lacks the component.
+    pub async fn query_components<A: Clone + Send + Sync, T: Send>(
+        &self,
+        arguments: Vec<(ComponentId, A)>,
+        create_query: impl Fn(Vec<(ComponentId, A)>) -> Query + Copy + Send + Sync,
+        read_lookups: fn(Report) -> Option<Vec<Lookup<T>>>,
+    ) -> HashMap<ComponentId, Option<T>> {
+        let elements = arguments.into_iter().map(|element| {
+            let host = self.get_host(element.0);
+            (element, host)
+        });
+        let elements = elements.collect();
+        let query_shard = |shard, targets: Vec<(ComponentId, A)>| async move {
             self.hosts.lock().extend(targets.iter().map(|(component, _)| (*component, shard)));
-            let request = async {
-                match self
-                    .operator
-                    .inspect(
-                        shard,
-                        Query::TargetStates { targets: targets.clone(), includes_methods },
-                    )
-                    .await?
-                {
-                    Report::TargetStates(lookups) => Ok(lookups),
-                    report => Err(Error::from_unexpected_response(report)),
-                }
-            };
+            let report =
+                self.send_request(shard, self.operator.inspect(shard, create_query(targets))).await;
             let convert_lookup = |lookup| match lookup {
-                Lookup::Found(state) => Lookup::Found(Some(state)),
+                Lookup::Found(answer) => Lookup::Found(Some(answer)),
                 Lookup::Absent => Lookup::Found(None),
                 Lookup::Moved(host) => Lookup::Moved(host),
             };
-            // A silent shard has no answer for any target.
-            let lookups = self.send_request(shard, request).await.unwrap_or_default();
-            Ok(Vec::from_iter(lookups.into_iter().map(convert_lookup)))
+            Ok(Vec::from_iter(
+                report.and_then(read_lookups).into_iter().flatten().map(convert_lookup),
+            ))
         };
-        let states = self.operator.look_up_components(elements, query_shard).try_concat().await;
-        let states = states.expect("no query fails").into_iter();
-        states.map(|((component, _), state)| (component, state)).collect()
+        let answers = self.operator.look_up_components(elements, query_shard).try_concat().await;
+        let answers = answers.expect("no query fails").into_iter();
+        answers.map(|((component, _), answer)| (component, answer)).collect()
     }
 
     fn get_host(&self, component: ComponentId) -> ShardId {

@@ -85,6 +85,7 @@ impl TestCluster {
         let engine = TracingEngine::new(WasmtimeEngine::new(MODULE_CACHE.clone()), trace.clone());
         let mut cluster = Self {
             factory: LeaderFactory {
+                module_tags: Default::default(),
                 // The test's session must outlast any advance of the clock, and keeps its results.
                 config: KernelConfig {
                     max_slice_event_count: 1,

@@ -25,6 +25,17 @@ impl TestCluster {
         module
     }
 
+    /// Makes later spawns with `tag` get the module `module_name`. Returns what stands for the tag.
+    #[track_caller]
+    pub fn set_module_tag(&mut self, tag: &str, module_name: &str) -> ModuleHash {
+        let module = self.upload_module(module_name);
+        self.factory.module_tags.insert(tag.to_owned(), module);
+        self.shards
+            .iter_mut()
+            .for_each(|shard| shard.kernel.set_module_tags(&self.factory.module_tags));
+        ModuleHash::from_tag(tag).unwrap_or_else(|error| panic!("{error}"))
+    }
+
     /// Spawns a component in the next shard, in rotation. Panics if the spawn is refused.
     #[track_caller]
     pub fn spawn<Root: Reference>(

@@ -17,6 +17,7 @@ pub(crate) struct LeaderFactory {
     pub engine: Rc<dyn Engine>,
     pub component_shard_count: u32,
     pub created_count: u64,
+    pub module_tags: std::collections::BTreeMap<String, vatwork_abi::ModuleHash>,
 }
 
 impl LeaderFactory {
@@ -26,6 +27,7 @@ impl LeaderFactory {
         let mut kernel =
             Kernel::new(id, 0, config, reader, self.engine.clone(), self.created_count, now);
         kernel.set_shards((1..=self.component_shard_count).map(|number| (ShardId(number), false)));
+        kernel.set_module_tags(&self.module_tags);
         Shard {
             id,
             kernel,

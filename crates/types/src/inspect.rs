@@ -97,6 +97,12 @@ pub enum Query {
         #[serde(default)]
         includes_methods: bool,
     },
+    /// Only a rollout's driver asks this. Runs some events of each component on a module too, for the next seconds,
+    /// and returns what `run` has found so far.
+    Shadows {
+        run: u64,
+        targets: Vec<(ComponentId, ModuleHash)>,
+    },
     /// The module that this shard's spawns get for `tag`.
     ModuleTag {
         tag: String,
@@ -169,6 +175,7 @@ impl Query {
             | Self::ComponentSearch { .. }
             | Self::TargetStates { .. }
             | Self::ModuleTag { .. }
+            | Self::Shadows { .. }
             | Self::HomeSearch { .. }
             | Self::Summaries { .. } => None,
         }
@@ -225,6 +232,7 @@ pub enum Report {
     ModuleTag(Option<ModuleHash>),
     State(crate::contents::StatePage),
     Queue(Box<crate::contents::QueuePage>),
+    Shadows(Vec<Lookup<Vec<crate::rollout::ShadowFinding>>>),
 }
 
 pub const MAX_TARGET_QUERY_LENGTH: usize = 128;

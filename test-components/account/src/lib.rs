@@ -1,4 +1,5 @@
-//! An account for rollouts. Version 2 has the defect that its upgrade names; version 3 adds a stored variant.
+//! An account for rollouts. Version 2 has the defect that its upgrade names; version 3 adds a stored variant, and
+//! miscalculates one amount.
 
 use vatwork_sdk::prelude::*;
 
@@ -39,7 +40,7 @@ impl Account {
         if matches!(self.condition, Condition::Slow) {
             (0..100_000).for_each(|index| _ = std::hint::black_box(index));
         }
-        self.debited_amount += amount;
+        self.debited_amount += amount + u64::from(cfg!(feature = "v3") && amount % 10 == 7);
         Ok(self.debited_amount)
     }
 

@@ -37,14 +37,15 @@ class HttpApi:
         except (ssl.SSLError, ValueError, TypeError) as error:
             raise errors.ConfigError(f"invalid ca_certificate: {error}") from None
 
-    def request_json(self, method: str, path: str, body: Any = None) -> Any:
+    def request_json(self, method: str, path: str, body: Any = None, duration_s: float = 0) -> Any:
         """`path` follows `/v1/`. `body` is sent as JSON, unless it is `bytes`.
 
         It tries each endpoint once, but sends only a GET again after an unknown outcome.
+        The timeout starts after `duration_s`, which the operation is known to take.
         """
         if body is not None and not isinstance(body, bytes):
             body = json.dumps(body).encode()
-        deadline = time.monotonic() + self._timeout_s
+        deadline = time.monotonic() + duration_s + self._timeout_s
         endpoints = self._endpoints
         for index, endpoint in enumerate(endpoints):
             try:

@@ -2,6 +2,7 @@
 
 import math
 import os
+import time
 from collections.abc import Iterator
 from typing import Any
 from urllib.parse import quote
@@ -10,6 +11,9 @@ from vatwork._http import HttpApi
 from vatwork.config import ClientConfig
 
 Document = dict[str, Any]
+
+ADVANCING_ROLLOUT_STATES = ("planning", "running", "soaking", "resuming")
+ROLLOUT_POLL_INTERVAL_S = 0.25
 
 
 def format_component_path(component: str, operation: str) -> str:
@@ -83,6 +87,78 @@ class Operator:
 
     def revoke_token(self, token_id: int) -> None:
         self._api.request_json("DELETE", f"tokens/{token_id:d}")
+
+    def upload_module(self, wasm: bytes) -> str:
+        """Returns the module's hash."""
+        return str(self._api.request_json("POST", "modules", wasm)["module"])
+
+    def start_rollout(self, **plan: Any) -> Document:
+        """Returns the rollout, which continues without this client.
+
+        `plan` has the fields of RolloutPlan: `module` and a selector, or else `rollback_of`.
+        """
+        rollout: Document = self._api.request_json("POST", "rollouts", plan)
+        return rollout
+
+    def preview_rollout(self, **plan: Any) -> Document:
+        """Does a dry run of every upgrade, and changes nothing."""
+        preview: Document = self._api.request_json("POST", "rollouts/dry-run", plan)
+        return preview
+
+    def shadow_rollout(self, *, soak_duration_ms: int = 30_000, **plan: Any) -> Document:
+        """After a dry run, compares the versions on real deliveries: see `shadow_findings`."""
+        plan["soak_duration_ms"] = soak_duration_ms
+        duration_s = soak_duration_ms / 1000
+        preview: Document = self._api.request_json("POST", "rollouts/shadow", plan, duration_s)
+        return preview
+
+    def get_rollout(self, rollout_id: int) -> Document:
+        rollout: Document = self._api.request_json("GET", f"rollouts/{rollout_id:d}")
+        return rollout
+
+    def wait_for_rollout(self, rollout_id: int, timeout_s: float = math.inf) -> Document:
+        """Returns the rollout once it has ended, has halted or needs a command.
+
+        Its `state` tells which. A `TimeoutError` does not stop the rollout.
+        """
+        deadline = time.monotonic() + timeout_s
+        while (rollout := self.get_rollout(rollout_id))["state"] in ADVANCING_ROLLOUT_STATES:
+            if time.monotonic() >= deadline:
+                raise TimeoutError(f"rollout={rollout_id} is {rollout['state']} after {timeout_s=}")
+            time.sleep(ROLLOUT_POLL_INTERVAL_S)
+        return rollout
+
+    def list_rollouts(self) -> list[Document]:
+        return list(self._api.request_json("GET", "rollouts")["rollouts"])
+
+    def list_rollout_targets(self, rollout_id: int) -> list[Document]:
+        return list(self._api.request_json("GET", f"rollouts/{rollout_id:d}/targets")["targets"])
+
+    def promote_rollout(self, rollout_id: int) -> Document:
+        return self._command_rollout(rollout_id, "promote")
+
+    def resume_rollout(self, rollout_id: int, *, force: bool = False) -> Document:
+        """`force` ends a halt, and accepts its cause."""
+        return self._command_rollout(rollout_id, "resume", force=force)
+
+    def abort_rollout(self, rollout_id: int) -> Document:
+        return self._command_rollout(rollout_id, "abort")
+
+    def set_module_tag(self, tag: str, module: str) -> str:
+        """Returns what stands for the tag wherever a component takes a module's hash."""
+        path = f"tags/{quote(tag, safe='')}"
+        return str(self._api.request_json("PUT", path, {"module": module})["handle"])
+
+    def delete_module_tag(self, tag: str) -> None:
+        self._api.request_json("DELETE", f"tags/{quote(tag, safe='')}")
+
+    def list_module_tags(self) -> dict[str, str]:
+        return dict(self._api.request_json("GET", "tags")["tags"])
+
+    def _command_rollout(self, rollout_id: int, command: str, **parameters: Any) -> Document:
+        path = f"rollouts/{rollout_id:d}/{command}"
+        rollout: Document = self._api.request_json("POST", path, parameters)
+        return rollout
 
     def _iter_elements(self, path: str, key: str, cursor: str | None = "") -> Iterator[Document]:
         while cursor is not None:

@@ -127,6 +127,63 @@ fn irreversible_release_needs_its_flag_and_its_rollback_restores_all_that_it_can
 }
 
 #[test]
+fn release_token_shadows_live_traffic_and_rolls_out_only_its_own_components() {
+    let mut cluster = start_cluster(1, "test_account_v1", 5);
+    let _traffic = Traffic::start(&cluster);
+    cluster.run("deploy other test_account_v1.wasm --label tier=b");
+    cluster.run("tag set account test_account_v1.wasm");
+    cluster.run("rollout start test_account_v2.wasm --label tier=b --soak 1h --detach");
+    let operator_config = cluster.config_path.clone();
+    cluster.switch_to_new_token("pipeline", "--release --label tier=a");
+
+    assert_contains(&cluster.run(&format!("{START} --shadow")), "same");
+    let output = cluster.execute(
+        "rollout start test_account_v3.wasm --label tier=a --soak 5s --shadow --allow-irreversible",
+    );
+    assert_contains(&String::from_utf8_lossy(&output.stdout), "returns another result");
+    assert_eq!(output.status.code(), Some(1));
+    for refused in [
+        "rollout start test_account_v2.wasm --label tier=b --shadow",
+        "rollout start test_account_v2.wasm --from test_account_v1.wasm",
+        "rollout start test_account_v2.wasm --label tier=a --tag account",
+        r#"rollout start test_account_v2.wasm {"defect":{"$ref":"spawner"}} --label tier=a"#,
+        "rollout abort 1",
+        "rollout rollback 1",
+        "tag set account test_account_v2.wasm",
+    ] {
+        cluster.assert_failure(refused, "permission denied");
+    }
+    assert_contains(&cluster.run(START), "Rollout 2 completed");
+    assert_contains(&cluster.run("rollout rollback 2"), "5 of 5");
+    // The client's resends have started no further dry run.
+    let module = cluster.run("upload test_account_v3.wasm");
+    cluster.config_path = operator_config;
+    assert_eq!(cluster.run("audit").matches(&format!("module={module} dry_run=true")).count(), 5);
+}
+
+#[test]
+fn rollout_and_rollback_follow_components_that_move() {
+    let cluster = start_cluster(1, "test_account_v1", 6);
+    let _traffic = Traffic::start(&cluster);
+    let move_all = || {
+        for summary in cluster.run_json("list").as_array().unwrap() {
+            let (component, host) =
+                (summary["component"].as_str().unwrap(), summary["host"].as_u64().unwrap());
+            cluster.run(&format!("move {component} --shard {} --max-pause 1min", 3 - host));
+        }
+    };
+    move_all();
+    cluster.run(&format!("{START} --stages 2,4,100% --manual-promotion"));
+    move_all();
+    cluster.run("rollout promote 1");
+    move_all();
+    assert_contains(&cluster.run("rollout promote 1"), "6 of 6");
+    move_all();
+    assert_contains(&cluster.run("rollout rollback 1"), "6 of 6");
+    assert_eq!(count_incarnations(&cluster), [(3, 6)]);
+}
+
+#[test]
 fn each_stage_awaits_its_promotion_over_http() {
     let cluster = start_cluster(1, "test_account_v1", 20);
     let http = HttpClient::new(&cluster, 1);

@@ -7,8 +7,8 @@ use vatwork_types::{
     RolloutId,
     control::{ControlRequest, ControlResponse},
     rollout::{
-        Rollout, RolloutCommand, RolloutPlan, RolloutPreview, RolloutRequest, RolloutResponse,
-        TargetStatus,
+        PreviewRequest, Rollout, RolloutCommand, RolloutPlan, RolloutPreview, RolloutRequest,
+        RolloutResponse, TargetStatus,
     },
 };
 
@@ -26,9 +26,24 @@ impl Operator {
 
     /// Does a dry run of every upgrade of `plan`, and changes nothing.
     pub async fn preview_rollout(&self, plan: RolloutPlan) -> Result<RolloutPreview> {
-        match self.send_rollout_request(RolloutRequest::Preview { plan }).await? {
-            RolloutResponse::Preview(preview) => Ok(*preview),
-            response => Err(Error::from_unexpected_response(response)),
+        self.request_preview(plan, false).await
+    }
+
+    /// Like [`Self::preview_rollout`]. For `plan.soak_duration_ms`, it then runs a sample of the targets' real events on
+    /// the new module too, discards the effects, and reports different outcomes.
+    pub async fn shadow_rollout(&self, plan: RolloutPlan) -> Result<RolloutPreview> {
+        self.request_preview(plan, true).await
+    }
+
+    async fn request_preview(&self, plan: RolloutPlan, is_shadow: bool) -> Result<RolloutPreview> {
+        let request =
+            RolloutRequest::Preview(PreviewRequest { key: generate_key(), plan, is_shadow });
+        loop {
+            match self.send_rollout_request(request.clone()).await? {
+                RolloutResponse::Preview(Some(preview)) => return Ok(*preview),
+                RolloutResponse::Preview(None) => {}
+                response => return Err(Error::from_unexpected_response(response)),
+            }
         }
     }
 

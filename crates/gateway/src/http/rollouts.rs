@@ -34,6 +34,7 @@ pub(super) fn build_routes() -> Router<Gateway> {
         .route(MODULES_PATH, post(upload_module).layer(DefaultBodyLimit::max(MAX_MODULE_BYTES)))
         .route("/v1/rollouts", get(list_rollouts).post(start_rollout))
         .route("/v1/rollouts/dry-run", post(preview_rollout))
+        .route("/v1/rollouts/shadow", post(shadow_rollout))
         .route("/v1/rollouts/{rollout}", get(get_rollout))
         .route("/v1/rollouts/{rollout}/targets", get(list_targets))
         .route("/v1/rollouts/{rollout}/promote", post(promote_rollout))
@@ -85,6 +86,10 @@ async fn start_rollout(Head(context, ()): Head<()>, body: Bytes) -> ApiResult {
 
 async fn preview_rollout(Head(context, ()): Head<()>, body: Bytes) -> ApiResult {
     render_json(create_operator(&context).await?.preview_rollout(parse_plan(&body)?).await?)
+}
+
+async fn shadow_rollout(Head(context, ()): Head<()>, body: Bytes) -> ApiResult {
+    render_json(create_operator(&context).await?.shadow_rollout(parse_plan(&body)?).await?)
 }
 
 async fn list_rollouts(Head(context, ()): Head<()>) -> ApiResult {

@@ -23,6 +23,7 @@ pub struct Executions {
     reserved: FxHashMap<HolderId, Lane>,
     /// The emptied tables of the latest committed transaction.
     pub spare_changes: Option<Box<Changes>>,
+    pub(super) shadows: super::shadow::Shadows,
 }
 
 impl Executions {

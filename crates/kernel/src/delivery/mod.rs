@@ -8,6 +8,7 @@ pub mod kernel_errors;
 mod letter_reports;
 pub mod one_way_results;
 pub mod routing;
+mod shadow;
 pub mod skips;
 mod traps;
 
@@ -137,7 +138,9 @@ impl Kernel {
             let barrier = self.pop_message(component, lane);
             return self.fulfill_barrier(&barrier);
         }
+        self.sample_event(component, lane, module, &version);
         let mut transaction = self.begin_transaction(component, version);
+        let max_bytes = self.config.execution_limits.memory_bytes;
         let input = match *self.store.peek_event(component, lane) {
             Event::Migration(_) => return self.run_migration_step(component, module, transaction),
             Event::Message(_) => self.open_scope(&mut transaction).import_message(lane),
@@ -146,10 +149,7 @@ impl Kernel {
                     self.pop_event(component, lane);
                     return;
                 }
-                let max_bytes = self.config.execution_limits.memory_bytes;
-                let event =
-                    self.open_scope(&mut transaction).import_notification(watcher, max_bytes);
-                event.map(|event| transaction.encode_delivery(&event))
+                self.open_scope(&mut transaction).import_notification(watcher, max_bytes)
             }
         };
         match input {

@@ -36,7 +36,7 @@ impl EntryIndex {
         Some(Self::Handler(index as u32))
     }
 
-    fn format_name(self, manifest: &Manifest) -> String {
+    pub fn format_name(self, manifest: &Manifest) -> String {
         match self {
             Self::Method { kind, method } => {
                 let kind = &manifest.kinds[kind as usize];

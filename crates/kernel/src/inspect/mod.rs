@@ -95,6 +95,12 @@ impl Kernel {
             Query::ComponentSearch { filter, cursor } => Report::ComponentSearch(
                 self.search_components(&filter, cursor, search::SEARCH_PAGE_LENGTH),
             ),
+            Query::Shadows { run, targets } => {
+                let renew = |kernel: &mut Self, component, module| {
+                    kernel.renew_shadow(component, run, module)
+                };
+                Report::Shadows(self.look_up_components(targets, renew)?)
+            }
             Query::ModuleTag { tag } => Report::ModuleTag(self.lifecycle.find_tagged_module(&tag)),
             Query::TargetStates { targets, includes_methods } => {
                 let find_state = |kernel: &mut Self, component, incarnation| {

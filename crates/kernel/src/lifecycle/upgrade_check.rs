@@ -88,7 +88,7 @@ impl Kernel {
         }
     }
 
-    pub(super) fn check_module(
+    pub(crate) fn check_module(
         &mut self,
         component: HolderId,
         hash: ModuleHash,

@@ -105,6 +105,10 @@ fn require_operator(principal: Principal, action: &str) -> Result<(), RequestErr
 fn check_query_permission(principal: Principal, query: &Query) -> Result<(), RequestError> {
     match query {
         _ if query.is_key_lookup() => Ok(()),
+        Query::Shadows { .. } if principal.token != vatwork_types::TokenId::ROLLOUT_DRIVER => {
+            let message = "only a rollout's driver can sample deliveries".to_owned();
+            Err(RequestError::PermissionDenied { message })
+        }
         _ => require_operator(principal, "inspection"),
     }
 }

@@ -115,12 +115,12 @@ impl Scope<'_> {
         Ok(input)
     }
 
-    /// Translates a due watcher. Its outcomes must fit in `max_bytes`.
+    /// Encodes the delivery of a due watcher. Its outcomes must fit in `max_bytes`.
     pub fn import_notification(
         &mut self,
         name: LocalName,
         max_bytes: usize,
-    ) -> Result<Event, Reason<Identity>> {
+    ) -> Result<Vec<u8>, Reason<Identity>> {
         let watcher = self.store.get(WatcherKey(self.holder, name)).cloned();
         let watcher = watcher.expect("watcher is not cancelled");
         self.transaction.trace = watcher.trace;
@@ -145,7 +145,7 @@ impl Scope<'_> {
         let context = self.store.inline_record(watcher.context);
         let context =
             self.transaction.version.restore_schema_version(Some(watcher.handler), context);
-        Ok(Event::Notification { handler, context, outcomes })
+        Ok(self.transaction.encode_delivery(&Event::Notification { handler, context, outcomes }))
     }
 
     /// Translates the spawn or upgrade request at the head of the admin lane. The slots of

@@ -8,6 +8,7 @@
 pub mod commit;
 mod delegation;
 mod envelope;
+mod footprint;
 mod messaging;
 mod privacy;
 mod quota;
@@ -36,6 +37,7 @@ use vatwork_types::{
     engine::{SyscallFlow, SyscallHandler},
 };
 
+pub use self::footprint::Footprint;
 use crate::{
     delivery::dead_letters::truncate_text,
     flow_control::downstream::Trace,

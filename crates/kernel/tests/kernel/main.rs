@@ -28,6 +28,7 @@ mod random_guest;
 mod random_moves;
 mod random_order;
 mod rejections;
+mod releases;
 mod restore_hooks;
 mod scans;
 mod scheduling;

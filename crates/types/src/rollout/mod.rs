@@ -4,12 +4,14 @@
 //! replaces, so a later or a concurrent driver can repeat a batch and no component is upgraded twice.
 
 mod plan;
+mod shadow;
 mod status;
 
 use std::collections::BTreeSet;
 
 pub use plan::{RolloutPlan, Stage};
 use serde::{Deserialize, Serialize};
+pub use shadow::{ShadowFinding, ShadowOutcome};
 pub use status::{
     Acceptance, MethodComparison, Observation, Rollout, RolloutProgress, RolloutState, TagMove,
     Verdict,
@@ -37,10 +39,8 @@ pub enum RolloutRequest {
         key: String,
         plan: RolloutPlan,
     },
-    /// Returns `Preview`, which the node that accepts the request computes from a dry run of every upgrade.
-    Preview {
-        plan: RolloutPlan,
-    },
+    /// Returns `Preview`. The node that accepts the request computes it, for as long as the request is repeated.
+    Preview(PreviewRequest),
     /// Returns `Plan`: `plan` with what it inherits, or the error that `Start` would return.
     CheckPlan {
         plan: RolloutPlan,
@@ -79,7 +79,18 @@ pub enum RolloutResponse {
     Rollouts(Vec<Rollout>),
     Targets(Vec<TargetStatus>),
     Plan(Box<RolloutPlan>),
-    Preview(Box<RolloutPreview>),
+    /// `None` until it has ended.
+    Preview(Option<Box<RolloutPreview>>),
+}
+
+/// A dry run of every upgrade of `plan`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PreviewRequest {
+    /// Random, and the same in each repetition.
+    pub key: String,
+    pub plan: RolloutPlan,
+    /// It then samples the targets' events for `plan.soak_duration_ms`.
+    pub is_shadow: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -188,6 +199,8 @@ pub struct RolloutPreview {
     pub failures: Vec<(ComponentId, String)>,
     /// These did not answer, and may hold further targets.
     pub silent_shards: BTreeSet<ShardId>,
+    /// The differences come first. Empty without `is_shadow`.
+    pub shadow_findings: Vec<ShadowFinding>,
 }
 
 /// Shortens `text` to the length that the control group stores.

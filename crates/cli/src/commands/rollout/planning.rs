@@ -1,10 +1,11 @@
 //! `vatwork rollout start` and `vatwork rollout rollback`: turns the options into a plan.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, pin::pin, time::Duration};
 
 use anyhow::{Result, bail, ensure};
+use tokio::time::timeout;
 use vatwork_client::Operator;
-use vatwork_types::rollout::{MAX_BATCH_SIZE, RolloutPlan, Stage};
+use vatwork_types::rollout::{MAX_BATCH_SIZE, RolloutPlan, RolloutPreview, ShadowOutcome, Stage};
 
 use super::{CommonOptions, RolloutOptions, report, watch::watch_rollout};
 use crate::input;
@@ -65,6 +66,9 @@ struct PlanOptions {
     /// Run the checks and the new start of every selected component, report, and change nothing
     #[arg(long)]
     dry_run: bool,
+    /// After a dry run, run a sample of real deliveries on the new module too for --soak, and report different outcomes
+    #[arg(long)]
+    shadow: bool,
     /// How many components are upgraded after each stage [default: 1%,10%,100%; in a rollback 100%]
     #[arg(long, value_delimiter = ',', value_name = "COUNT_OR_PERCENT,...")]
     stages: Vec<Stage>,
@@ -78,7 +82,7 @@ struct PlanOptions {
     #[arg(long)]
     manual_promotion: bool,
     /// Return once the rollout has started
-    #[arg(long, conflicts_with = "dry_run")]
+    #[arg(long, conflicts_with_all = ["dry_run", "shadow"])]
     detach: bool,
     /// Components to upgrade at a time [default: 16, or 256 for a dry run]
     #[arg(long, value_name = "COUNT")]
@@ -165,17 +169,8 @@ async fn execute_plan(
     common: &CommonOptions,
 ) -> Result<()> {
     let CommonOptions { output, connection } = common;
-    if options.dry_run {
-        let limit = plan.get_failure_limit().unwrap_or(0);
-        let preview = connection.apply_timeout(operator.preview_rollout(plan)).await?;
-        report::print_preview(&preview, output)?;
-        let (count, silent_shards) = (preview.failure_count, &preview.silent_shards);
-        ensure!(
-            count <= limit,
-            "the rollout would fail: failure_count={count} exceeds limit={limit}"
-        );
-        ensure!(silent_shards.is_empty(), "{}", report::describe_silent_shards(silent_shards));
-        return Ok(());
+    if options.dry_run || options.shadow {
+        return run_preview(operator, plan, options, common).await;
     }
     let rollout = connection.apply_timeout(operator.start_rollout(plan)).await?;
     let id = rollout.id;
@@ -186,4 +181,42 @@ async fn execute_plan(
         true => connection.apply_timeout(report::print_status(operator, &rollout, output)).await,
         false => watch_rollout(operator, id, common).await,
     }
+}
+
+async fn run_preview(
+    operator: &Operator,
+    plan: RolloutPlan,
+    options: &PlanOptions,
+    common: &CommonOptions,
+) -> Result<()> {
+    let limit = plan.get_failure_limit().unwrap_or(0);
+    let preview = if options.shadow {
+        eprintln!("Sampling deliveries for {}", options.soak);
+        let mut request = pin!(operator.shadow_rollout(plan));
+        match timeout(*options.soak, &mut request).await {
+            Ok(result) => result?,
+            Err(_) => common.connection.apply_timeout(request).await?,
+        }
+    } else {
+        common.connection.apply_timeout(operator.preview_rollout(plan)).await?
+    };
+    report::print_preview(&preview, &common.output)?;
+    let RolloutPreview { failure_count, silent_shards, shadow_findings, .. } = &preview;
+    ensure!(
+        *failure_count <= limit,
+        "the rollout would fail: failure_count={failure_count} exceeds limit={limit}"
+    );
+    let differences =
+        shadow_findings.iter().filter(|finding| finding.outcome != ShadowOutcome::Same);
+    let difference_count: u64 = differences.map(|finding| finding.count).sum();
+    ensure!(
+        difference_count == 0,
+        "the new version differs in sample_count={difference_count} deliveries"
+    );
+    ensure!(
+        !options.shadow || !shadow_findings.is_empty(),
+        "no delivery was sampled; try a longer --soak"
+    );
+    ensure!(silent_shards.is_empty(), "{}", report::describe_silent_shards(silent_shards));
+    Ok(())
 }

@@ -7,7 +7,10 @@ use serde_json::json;
 use vatwork_client::Operator;
 use vatwork_types::{
     ComponentId, ShardId,
-    rollout::{MethodComparison, Rollout, RolloutPreview, RolloutState, TargetOutcome, Verdict},
+    rollout::{
+        MethodComparison, Rollout, RolloutPreview, RolloutState, ShadowFinding, TargetOutcome,
+        Verdict,
+    },
 };
 
 use crate::output::{OutputOptions, Text, format_list, format_time};
@@ -134,6 +137,12 @@ pub fn print_preview(preview: &RolloutPreview, output: &OutputOptions) -> Result
             .warnings
             .iter()
             .for_each(|warning| text.add_line(format_args!("  Warning: {warning}")));
+        if !preview.shadow_findings.is_empty() {
+            text.add_header(&["METHOD", "SAMPLES", "NEW VERSION", "FIRST IN", "TRACE"]);
+        }
+        for ShadowFinding { method, count, outcome, component, trace } in &preview.shadow_findings {
+            text.add_row(&[method, count, &outcome.get_description(), component, trace]);
+        }
         describe_causes(text, "NOT UPGRADED", &preview.failures, preview.failure_count as usize);
     })
 }

@@ -30,7 +30,7 @@ impl Controller {
             RolloutRequest::CheckPlan { plan } => {
                 return Ok(RolloutResponse::Plan(self.complete_plan(context, plan)?.into()));
             }
-            RolloutRequest::Preview { .. } => {
+            RolloutRequest::Preview(_) => {
                 let message = "a preview is served by a node, not by the control group".to_owned();
                 return Err(RequestError::Invalid { message });
             }

@@ -1,0 +1,217 @@
+//! Runs a sample of a component's events on another module too, just before their delivery, and counts the differences.
+//!
+//! Invariant: a sample changes nothing. Both modules run in transactions that are dropped, each with its own fork of
+//! the name allocator. So they are issued the same names, which the real delivery is then issued as well.
+
+use std::{rc::Rc, time::Duration};
+
+use rustc_hash::FxHashMap;
+use vatwork_abi::{ModuleHash, Reason, Rejection, services::UpgradeOptions};
+use vatwork_types::{
+    ComponentId, MonotonicTime,
+    engine::{ExecutionStatus, GuestModule, ModuleStatus},
+    rollout::{ShadowFinding, ShadowOutcome},
+};
+
+use super::{FUEL_PER_NS, Purpose};
+use crate::{
+    Kernel,
+    identity::{HolderId, Identity},
+    names::{DURABLE, get_lifetime},
+    storage::{
+        encode,
+        rows::{Event, Lane},
+    },
+    transaction::{Footprint, Scope, Version},
+};
+
+/// A component is sampled for this long after each query.
+const LEASE_DURATION: Duration = Duration::from_secs(10);
+/// The pause after a sample is this multiple of its cost, so samples take about 5% of the shard's time.
+const PAUSE_FACTOR: u64 = 20;
+/// A sample cannot yield the thread. The old module gets one slice of fuel, and the new one this many.
+const MAX_SLICE_COUNT: u32 = 8;
+const MAX_FINDING_COUNT: usize = 64;
+
+struct Shadow {
+    run: u64,
+    module: ModuleHash,
+    expiry_time: MonotonicTime,
+    findings: Vec<ShadowFinding>,
+}
+
+#[derive(Default)]
+pub struct Shadows {
+    components: FxHashMap<HolderId, Shadow>,
+    next_sample_time: MonotonicTime,
+    /// The latest of all components.
+    expiry_time: MonotonicTime,
+}
+
+/// How one module has handled an event. `Err` is its rejection.
+type Trial = Result<Footprint, Rejection<Identity>>;
+
+impl Kernel {
+    /// Starts or continues the sampling, and returns the findings of `run`. A higher `run` replaces a lower one.
+    pub(crate) fn renew_shadow(
+        &mut self,
+        component: ComponentId,
+        run: u64,
+        module: ModuleHash,
+    ) -> Option<Vec<ShadowFinding>> {
+        let (holder, now) = (self.require_component(component).ok()?, self.now.monotonic);
+        let (shadows, expiry_time) = (&mut self.executions.shadows, now + LEASE_DURATION);
+        let create_shadow = || Shadow { run, module, expiry_time, findings: Vec::new() };
+        let shadow = shadows.components.entry(holder).or_insert_with(create_shadow);
+        if shadow.run < run || shadow.expiry_time <= now {
+            *shadow = create_shadow();
+        }
+        (shadow.run == run).then(|| {
+            (shadow.expiry_time, shadows.expiry_time) = (expiry_time, expiry_time);
+            shadow.findings.clone()
+        })
+    }
+
+    /// `module` is about to receive the head of `lane` as `version`.
+    pub(super) fn sample_event(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        module: &Rc<dyn GuestModule>,
+        version: &Version,
+    ) {
+        let (shadows, now) = (&mut self.executions.shadows, self.now.monotonic);
+        if shadows.components.is_empty() || now < shadows.next_sample_time {
+            return;
+        }
+        if shadows.expiry_time <= now {
+            shadows.components = FxHashMap::default();
+        }
+        let Some(shadow) =
+            shadows.components.get(&component).filter(|shadow| now < shadow.expiry_time)
+        else {
+            return;
+        };
+        let (hash, initial_cost_ns) = (shadow.module, self.store.get_cost_ns());
+        let finding = self.compare_modules_on_event(component, lane, (module, version), hash);
+        let shadows = &mut self.executions.shadows;
+        shadows.next_sample_time =
+            now + Duration::from_nanos((self.store.get_cost_ns() - initial_cost_ns) * PAUSE_FACTOR);
+        if let (Some(finding), Some(Shadow { findings, .. })) =
+            (finding, shadows.components.get_mut(&component))
+        {
+            finding.add_to(findings, MAX_FINDING_COUNT);
+        }
+    }
+
+    /// `None` if the event does not suit a comparison.
+    fn compare_modules_on_event(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        (old_module, old_version): (&Rc<dyn GuestModule>, &Version),
+        hash: ModuleHash,
+    ) -> Option<ShadowFinding> {
+        match *self.store.peek_event(component, lane) {
+            // A transient object would not survive the upgrade.
+            Event::Message(ref message) if matches!(message.target, Identity::Object(target) if get_lifetime(target.name) == DURABLE) =>
+                {}
+            Event::Notification { watcher, .. } => {
+                (!self.is_watcher_cancelled(component, watcher)).then_some(())?
+            }
+            _ => return None,
+        }
+        // The dry run that precedes the sampling has compiled it.
+        let ModuleStatus::Ready(new_module) = self.engine.get_module_status(hash) else {
+            return None;
+        };
+        // Only this check shows that the new module can read the records that are live now.
+        let options = UpgradeOptions { allow_removed_methods: true, ..UpgradeOptions::default() };
+        let accepted = self.check_module(component, hash, &*new_module, &options).ok()?;
+        let new_version = Version { incarnation: old_version.incarnation, ..accepted.version };
+
+        let (old_trial, finding) =
+            self.run_trial(component, lane, old_module, old_version.clone(), 1);
+        let (old_trial, finding) = old_trial.zip(finding)?;
+        let (new_trial, _) =
+            self.run_trial(component, lane, &new_module, new_version, MAX_SLICE_COUNT);
+        let has_same_types = accepted.verdict.changes.is_empty();
+        let outcome = match (old_trial, new_trial) {
+            (_, None) => ShadowOutcome::TooSlow,
+            (Ok(old), Some(Ok(new))) if old.results != new.results => ShadowOutcome::OtherResult,
+            (Ok(old), Some(Ok(new))) if old.messages != new.messages => {
+                ShadowOutcome::OtherMessages
+            }
+            (Ok(old), Some(Ok(new))) if has_same_types && old.writes != new.writes => {
+                ShadowOutcome::OtherState
+            }
+            (Ok(_), Some(Ok(_))) => ShadowOutcome::Same,
+            (Err(_), Some(Ok(_))) => ShadowOutcome::NewSuccess,
+            // A trap's message holds a position in the source.
+            (Err(old), Some(Err(new)))
+                if (is_trap(&old) && is_trap(&new)) || encode(&old) == encode(&new) =>
+            {
+                ShadowOutcome::Same
+            }
+            (_, Some(Err(new))) if is_trap(&new) => ShadowOutcome::NewTrap,
+            (Ok(_), Some(Err(_))) => ShadowOutcome::NewError,
+            (Err(_), Some(Err(_))) => ShadowOutcome::OtherError,
+        };
+        Some(ShadowFinding { outcome, ..finding })
+    }
+
+    /// The trial is `None` if it needs more than `slice_count`. The finding names the event, if the module accepts it.
+    fn run_trial(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        module: &Rc<dyn GuestModule>,
+        version: Version,
+        slice_count: u32,
+    ) -> (Option<Trial>, Option<ShadowFinding>) {
+        let (mut transaction, mut names) =
+            (self.begin_transaction(component, version), self.names.fork(component));
+        let limits = self.config.execution_limits;
+        let input = match *self.store.peek_event(component, lane) {
+            Event::Notification { watcher, .. } => {
+                Scope::new(&mut transaction, &mut self.store, &mut names)
+                    .import_notification(watcher, limits.memory_bytes)
+            }
+            _ => Scope::new(&mut transaction, &mut self.store, &mut names).import_message(lane),
+        };
+        let finding = transaction.get_method_sample(false).map(|sample| ShadowFinding {
+            method: sample.entry.format_name(sample.manifest),
+            outcome: ShadowOutcome::Same,
+            count: 1,
+            component: self.get_component_id(component),
+            trace: transaction.get_trace_id(),
+        });
+        let mut execution = match input {
+            Ok(input) => module.begin_execution(input, limits),
+            Err(reason) => return (Some(Err(reason.into())), finding),
+        };
+        for _ in 0..slice_count {
+            let mut scope = Scope::new(&mut transaction, &mut self.store, &mut names);
+            let (result, fuel_used) = match execution.resume(&mut scope) {
+                ExecutionStatus::Yielded => {
+                    self.store.add_cost(limits.slice_fuel / FUEL_PER_NS);
+                    continue;
+                }
+                ExecutionStatus::Trapped { message } => (Err(message), limits.slice_fuel),
+                ExecutionStatus::Finished { output, fuel_used } => {
+                    (scope.stage_completion(&output, &Purpose::Event), fuel_used)
+                }
+            };
+            self.store
+                .add_cost(super::DELIVERY_COST_NS + fuel_used.min(limits.slice_fuel) / FUEL_PER_NS);
+            let rejection =
+                result.unwrap_or_else(|message| Some(Reason::Trapped { message }.into()));
+            return (Some(rejection.map_or_else(|| Ok(transaction.get_footprint()), Err)), finding);
+        }
+        (None, finding)
+    }
+}
+
+fn is_trap(rejection: &Rejection<Identity>) -> bool {
+    matches!(rejection.reason, Reason::Trapped { .. })
+}

@@ -1,0 +1,132 @@
+//! What rollouts need from a shard: counts by method, module tags, and shadow runs.
+
+use std::time::Duration;
+
+use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_types::{
+    TokenId,
+    inspect::*,
+    request::{Principal, RequestError, Response, ShardRequest},
+    rollout::{ShadowFinding, ShadowOutcome},
+};
+
+use crate::support::*;
+
+/// Differs from the service in five methods.
+fn register_changed_module(client: &mut Client) -> ModuleHash {
+    client.engine.register_module(create_service_manifest(1), |guest, mut event| {
+        if let Event::Message { method, arguments, .. } = &mut event {
+            match method.as_str() {
+                "add" => *arguments = to_value(from_value::<u64>(arguments) + 1),
+                "echo" => *method = "fail".into(),
+                "identify" => *method = "trap".into(),
+                "log" => guest.consume_fuel(20_000_000)?,
+                "fail" => *method = "echo".into(),
+                _ => {}
+            }
+        }
+        run_service(guest, event)
+    })
+}
+
+fn renew_shadow(client: &mut Client, root: Slot, module: ModuleHash, token: TokenId) -> Response {
+    let query = Query::Shadows { run: 1, targets: vec![(client.identify_owner(root), module)] };
+    let request_id =
+        client.send_request(2, Principal { token, ..OPERATOR }, ShardRequest::Inspect(query));
+    client.wait_for_response(request_id)
+}
+
+fn list_findings(client: &mut Client, root: Slot, module: ModuleHash) -> Vec<ShadowFinding> {
+    let Response::Report(report) = renew_shadow(client, root, module, TokenId::ROLLOUT_DRIVER)
+    else {
+        panic!("the query was refused")
+    };
+    let Report::Shadows(mut lookups) = *report else { panic!("{report:?}") };
+    let Some(Lookup::Found(findings)) = lookups.pop() else { panic!("{lookups:?}") };
+    findings
+}
+
+#[test]
+fn shadow_run_reports_differences_and_changes_no_result_name_or_row() {
+    let [(plain_run, no_findings), (shadow_run, findings)] = [false, true].map(|is_sampled| {
+        let mut client = Client::new(2);
+        let (component, module) = (client.spawn_service(2), register_changed_module(&mut client));
+        let options = UpgradeOptions { dry_run: true, ..UpgradeOptions::default() };
+        let dry_run = UpgradeArguments { options, ..create_upgrade(module, ()) };
+        client.call_method::<UpgradeReport>(component.admin, UPGRADE, dry_run);
+        // Both runs send one query, so that they take the same time.
+        let token = if is_sampled { TokenId::ROLLOUT_DRIVER } else { OPERATOR.token };
+        let response = renew_shadow(&mut client, component.root, module, token);
+        assert_eq!(
+            matches!(response, Response::Refused(RequestError::PermissionDenied { .. })),
+            !is_sampled
+        );
+
+        client.traffic = Traffic::default();
+        let mut outcomes = Vec::new();
+        for method in ["add", "echo", "fail", "identify", "log", "trap", "add"] {
+            outcomes.push(client.try_call(component.root, method, 3));
+            client.run_for(Duration::from_millis(200));
+        }
+        // A session's name for an object is derived from its owner's name.
+        outcomes.push(client.try_call(component.root, "create", ("durable", 2, ())));
+        client.run_for(Duration::from_millis(200));
+        client.audit_state();
+        let written = (client.traffic.write_count, client.traffic.write_bytes);
+        ((outcomes, written), list_findings(&mut client, component.root, module))
+    });
+    assert_eq!((shadow_run, no_findings), (plain_run, Vec::new()));
+    let findings = findings
+        .iter()
+        .map(|finding| (finding.method.split_once('.').unwrap().1, finding.outcome, finding.count));
+    let expected = [
+        ("identify", ShadowOutcome::NewTrap, 1),
+        ("echo", ShadowOutcome::NewError, 1),
+        ("fail", ShadowOutcome::NewSuccess, 1),
+        ("add", ShadowOutcome::OtherResult, 2),
+        ("log", ShadowOutcome::TooSlow, 1),
+        ("create", ShadowOutcome::Same, 1),
+        ("trap", ShadowOutcome::Same, 1),
+    ];
+    assert_eq!(Vec::from_iter(findings), expected);
+}
+
+#[test]
+fn methods_are_counted_for_the_current_and_the_previous_incarnation() {
+    let mut client = Client::new(2);
+    let (component, module) = (client.spawn_service(2), register_changed_module(&mut client));
+    let call_methods = |client: &mut Client| {
+        ["echo", "echo", "log"]
+            .into_iter()
+            .for_each(|method| _ = client.try_call(component.root, method, 0));
+    };
+    call_methods(&mut client);
+    client.call_method::<UpgradeReport>(component.admin, UPGRADE, create_upgrade(module, ()));
+    call_methods(&mut client);
+    let create_query =
+        |component| Query::TargetStates { targets: vec![(component, 2)], includes_methods: true };
+    let Report::TargetStates(lookups) = client.query_owner(component.root, create_query) else {
+        panic!()
+    };
+    let [Lookup::Found(TargetState { methods, .. })] = &lookups[..] else { panic!("{lookups:?}") };
+    let summaries =
+        [&methods.previous_incarnation, &methods.current_incarnation].map(|methods| {
+            Vec::from_iter(methods.values().map(|counts| {
+                (counts.delivery_count, counts.failure_count, counts.cpu_ns / 1_000_000)
+            }))
+        });
+    assert_eq!(summaries, [[(2, 0, 0), (1, 0, 0)], [(2, 2, 0), (1, 0, 10)]]);
+}
+
+#[test]
+fn spawn_with_a_tag_needs_neither_the_control_group_nor_another_shard() {
+    let mut client = Client::new(3);
+    let (tag, module) = (ModuleHash::from_tag("service").unwrap(), client.service_module);
+    client.spawn_service(2);
+    assert!(client.try_spawn(2, tag, ()).is_err());
+    client.get_shard(2).kernel.set_module_tags(&[("service".to_owned(), module)].into());
+    client.is_registry_down = true;
+    client.broken_links.extend([(1, 3), (3, 1), (2, 3), (3, 2)]);
+    let Spawned { root, .. } = from_value(&client.try_spawn(2, tag, ()).unwrap());
+    assert_eq!(client.inspect_owner(root).summary.module, module);
+}

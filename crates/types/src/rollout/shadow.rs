@@ -1,0 +1,68 @@
+//! How a new version has handled a sample of real events. It holds none of their data, so a release token can read it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ComponentId, TraceId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShadowFinding {
+    /// `Kind.method`, or a handler's name.
+    pub method: String,
+    pub outcome: ShadowOutcome,
+    pub count: u64,
+    /// This and `trace` identify the first such event.
+    pub component: ComponentId,
+    pub trace: TraceId,
+}
+
+impl ShadowFinding {
+    pub fn is_same_kind(&self, other: &Self) -> bool {
+        (&self.method, self.outcome) == (&other.method, other.outcome)
+    }
+
+    /// Beyond `max_count` kinds of findings, a difference replaces one without a difference.
+    pub fn add_to(self, findings: &mut Vec<Self>, max_count: usize) {
+        if let Some(finding) = findings.iter_mut().find(|finding| finding.is_same_kind(&self)) {
+            finding.count += self.count;
+        } else {
+            findings.push(self);
+            findings.sort_by(|first, second| {
+                (first.outcome, &first.method).cmp(&(second.outcome, &second.method))
+            });
+            findings.truncate(max_count);
+        }
+    }
+}
+
+/// What the new version has done, compared with the old one. The worst come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShadowOutcome {
+    NewTrap,
+    NewError,
+    NewSuccess,
+    OtherError,
+    OtherResult,
+    OtherMessages,
+    /// Compared only if the upgrade changes no type.
+    OtherState,
+    /// It needs over eight slices of fuel, and the old version at most one.
+    TooSlow,
+    Same,
+}
+
+impl ShadowOutcome {
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::NewTrap => "traps, and the old version does not",
+            Self::NewError => "fails, and the old version succeeds",
+            Self::NewSuccess => "succeeds, and the old version fails",
+            Self::OtherError => "returns another error",
+            Self::OtherResult => "returns another result",
+            Self::OtherMessages => "sends other messages",
+            Self::OtherState => "stores other values",
+            Self::TooSlow => "takes over 8 times as long",
+            Self::Same => "same",
+        }
+    }
+}
