@@ -10,7 +10,7 @@
 //! | `peers` | The loads of other shards, and which of them have room. |
 //! | `merging` | Which groups move to the shard that they talk to. |
 //! | `shedding` | What leaves a shard that is busier than another. |
-//! | `pacer` | The rate of moves. |
+//! | `pacer` | The rate and the timeout of moves. |
 //! | `policy` | Rounds, and the queue of moves. |
 //!
 //! `journal/design/automatic-placement.md` has the alternatives, and the figures behind each constant.

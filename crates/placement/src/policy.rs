@@ -163,6 +163,11 @@ impl Policy {
         Some(request)
     }
 
+    /// For how long the next move may stop its component before it is aborted.
+    pub fn get_move_timeout(&self) -> Duration {
+        self.pacer.get_timeout()
+    }
+
     /// A move of `component` from this shard has ended. It need not be one of this policy.
     pub fn record_move_end(&mut self, now: MonotonicTime, component: ComponentId, has_left: bool) {
         if has_left {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use vatwork_abi::services::DEFAULT_MAX_PAUSE_MS;
 use vatwork_placement::{LoadReport, MAX_ACCEPTING_PERCENT, Move, Policy, ShardView};
 use vatwork_types::{ComponentId, ShardId};
 
@@ -15,8 +14,7 @@ use crate::{
 };
 
 const PLACEMENT_TASK: Task = Task::for_shard(TaskKind::Placement, WorkClass::Foreground);
-/// A component stays if a move would stop it for longer. A move that takes longer than expected is aborted only after
-/// [`DEFAULT_MAX_PAUSE_MS`], since its repetition would stop the component again.
+/// A component stays if a move would stop it for longer.
 const MAX_ESTIMATED_PAUSE: Duration = Duration::from_millis(50);
 
 struct KernelView<'a> {
@@ -111,7 +109,7 @@ impl Kernel {
             policy.poll_move(now, &mut KernelView { kernel: self, are_all_shards_available });
         if let Some(Move { component, destination, series_length, reason }) = request {
             tracing::debug!(shard = %self.shard, %component, %destination, ?reason, "starting an automatic move");
-            let max_pause = Duration::from_millis(DEFAULT_MAX_PAUSE_MS);
+            let max_pause = policy.get_move_timeout();
             let hint = MoveHint { series_length };
             if self.start_move(self.get_holder_id(component), destination, max_pause, hint).is_err()
             {
