@@ -74,6 +74,7 @@ open bugs.
 - [Kernel state: one write-back cache, and commits only on demand](design/kernel-storage.md)
 - [Idempotency keys at their target](design/keys-at-their-target.md)
 - [Large arguments](design/large-payloads.md)
+- [Release tokens, expiry, and the audit of operators' calls](design/least-authority.md)
 - [The lifecycle workload](design/lifecycle-workload.md)
 - [Inputs that cost far more than their size](design/limits.md)
 - [Liveness and routing](design/liveness-and-routing.md)
@@ -136,6 +137,7 @@ open bugs.
 - [Shared values and bulk data](design/shared-values.md)
 - [Shortening CI without dropping a test](design/short-ci.md)
 - [Simulating whole clusters](design/simulation.md)
+- [Reading state, and skipping a poison event](design/skipping.md)
 - [Lazy appends to the third replica](design/spare-voters.md)
 - [Where a spawn without a hint runs](design/spawn-placement.md)
 - [Spawn trees](design/spawn-trees.md)

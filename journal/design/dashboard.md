@@ -41,11 +41,21 @@ The first latency plot was linear. One spike to 13 s flattened the other three m
 axis. It is now logarithmic. At a width of 420 px the axis labels were unreadable, so the plot's coordinate width now
 follows the window.
 
+## What a trial in a browser changed
+
+- **Staleness.** Only a failed request raised the warning, and a request to a hung node took 30 s to fail. A timer now compares the age of the data with its interval. An overview with an unchanged time
+  does not count as fresh, so a stuck collector shows too.
+- **Suspensions, traps and dead letters on the overview** come from the component list's cached scan. A counter of suspended components in each shard would be free to read, but every new leader would have to
+  count them. The first screenshot of an outage showed "Suspended 0" from a scan that preceded it. A sum now shows `≥` or a dash while any shard is silent, and an old scan shows its age.
+- **Paging** beyond the 10,000 matches that a scan keeps repeats the scan for each page, which bounds the memory by the page's offset.
+- A search reuses a cached scan only if it extends that scan's query. A whole ID matches only itself, so its scan answers no longer query.
+
 ## Details as of 0.4
 
 | Data | Refreshed | Cost to the cluster |
 |---|---|---|
 | Nodes, shards and plots | Every second, plus one second for each 100 nodes | One status request per node. No commit, and no quorum is needed. |
 | Upgrades | With each sample | One commit, only in a shard with a new or unfinished upgrade. A leader remembers its latest 32. |
-| Component list | While it is open, every 5 to 120 s: 2 ms for each live component | One commit per 256 components. |
+| Rollouts | Every 5 s while the overview or their list is open, and one rollout every 2 s | A commit per page in the control group, and for one rollout one in the shard of each target shown. |
+| Component list | While it or the overview is open, every 5 to 120 s: 2 ms for each live component | One commit per 256 components. |
 | One component | Every 3 s while it is open | A few commits in its shard. |

@@ -249,7 +249,8 @@ pub enum Grant {
     StateViewer,
     /// Uploading modules, and the rollouts within a scope.
     Release(ReleaseScope),
-    /// Like `Operator`, but the audit log omits its calls to components.
+    /// Like `Operator`, but the audit log omits its calls to components, which saves about 50 µs and 300 bytes
+    /// for each. It is for load tests and older applications. See `journal/design/least-authority.md`.
     UnauditedOperator,
 }
 

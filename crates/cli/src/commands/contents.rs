@@ -83,7 +83,7 @@ fn describe_queue(text: &mut Text, name: &str, queue: &QueuePage) {
             "To turn it into a dead letter: vatwork resume {name} --skip={trap}"
         ));
     }
-    if !queue.events.is_empty() {
+    if queue.events.len() > usize::from(queue.poison_event.is_some()) {
         add_events(text, &queue.events);
     }
     if let Some(cursor) = &queue.cursor {
