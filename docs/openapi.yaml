@@ -337,6 +337,37 @@ paths:
                   dead_letter: { type: integer, format: int64 }
                   is_repetition: { type: boolean }
         default: { $ref: "#/components/responses/Error" }
+  /v1/components/{name}/move:
+    parameters:
+      - $ref: "#/components/parameters/NameOrId"
+    post:
+      operationId: moveComponent
+      summary: Move a component to another shard; after a 409 it runs where it did
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [shard]
+              properties:
+                shard: { type: integer, format: int32, minimum: 1 }
+                max_pause_ms: { type: integer, format: int64, default: 250 }
+                pin: { type: boolean, default: true, description: Exempts it from automatic placement. }
+      responses:
+        "200":
+          description: It runs in `shard`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [previous_shard, shard, pause_us]
+                properties:
+                  previous_shard: { type: integer, format: int32 }
+                  shard: { type: integer, format: int32 }
+                  pause_us: { type: integer, format: int64 }
+        default: { $ref: "#/components/responses/Error" }
   /v1/traces/{trace}:
     parameters:
       - { name: trace, in: path, required: true, schema: { type: string, pattern: "^[0-9]+$" } }

@@ -3,7 +3,9 @@
 import concurrent.futures
 import time
 
-from vatwork import SessionPool
+import pytest
+
+from vatwork import Operator, SessionPool, errors
 
 TIMEOUT_S = 120
 
@@ -26,3 +28,13 @@ def test_followed_root_keeps_its_order_and_changes_to_the_host(cluster, client):
         assert [call.wait_for_result() for call in calls] == list(range(1, len(calls) + 1))
         assert counter.call("get") == len(calls) + 1
     assert (client.find_shard(name), client.get_generation(name)) == (1, generation)
+
+
+def test_operator_moves_a_component(cluster, client):
+    name, operator = cluster.deploy_component("counter_v1"), Operator(cluster.config_path)
+    for shard, max_pause_s, message in ((99, 60, "does not exist"), (2, 0, "would pause")):
+        with pytest.raises(errors.ConflictError, match=message) as refusal:
+            operator.move(name, shard, max_pause_s=max_pause_s)
+        assert not refusal.value.is_outcome_unknown
+    assert operator.move(name, 2, max_pause_s=60)["previous_shard"] == 1
+    assert client.find_host(name) == 2

@@ -57,6 +57,18 @@ class Operator:
         report: Document = self._api.request_json("POST", path, {"skip": skip, "trap": trap})
         return report
 
+    def move(
+        self, component: str, shard: int, *, max_pause_s: float = 0.25, pin: bool = True
+    ) -> Document:
+        """Returns its `previous_shard` and `pause_us`. After a `ConflictError` it has not moved.
+
+        `pin` exempts it from automatic placement.
+        """
+        body = {"shard": shard, "max_pause_ms": round(max_pause_s * 1000), "pin": pin}
+        path = format_component_path(component, "move")
+        report: Document = self._api.request_json("POST", path, body)
+        return report
+
     def list_trace_events(self, trace: int) -> list[Document]:
         """An element with the key `incomplete` says that some events may be missing."""
         return list(self._api.request_json("GET", f"traces/{trace:d}")["events"])

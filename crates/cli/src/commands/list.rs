@@ -80,6 +80,7 @@ fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
         "STATUS",
         "INCARNATION",
         "MODULE",
+        "SHARD",
         "DELIVERIES",
         "FAILURES",
         "CPU",
@@ -87,7 +88,6 @@ fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
         "QUEUED",
         "TRAPS",
         "DEAD LETTERS",
-        "SHARD",
         "PARENT",
         "LABELS",
     ]);
@@ -98,6 +98,7 @@ fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
             &split_status(&summary.status).0,
             &summary.incarnation,
             &format_args!("{:.12}", summary.module),
+            &summary.get_host(),
             &summary.activity.delivery_count,
             &summary.activity.failure_count,
             &format_cpu_time(&summary.activity),
@@ -105,7 +106,6 @@ fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
             &summary.queued_event_count,
             &summary.trap_count,
             &summary.dead_letter_count,
-            &summary.get_host(),
             &summary.parent.map_or("-".to_owned(), |parent| parent.to_string()),
             &format_labels(summary),
         ]);

@@ -143,6 +143,7 @@ fn refused_move_changes_nothing() {
     for (label, grant) in [("application", "--root counter"), ("viewer", "--viewer")] {
         cluster.switch_to_new_token(label, grant);
         cluster.assert_failure("move counter --shard 2", "permission denied");
+        HttpClient::new(&cluster, 1).post_json("components/counter/move", json!({"shard": 2}), 403);
         cluster.config_path = operator_path.clone();
     }
     assert_eq!(cluster.run_json("inspect counter")["summary"]["host"], 1);

@@ -1,4 +1,4 @@
-//! Operators' routes: state, queues, resumption, traces, tokens and the audit log. Each is one method of the Rust
+//! Operators' routes: state, queues, resumption, moves, traces, tokens and the audit log. Each is one method of the Rust
 //! client, which runs with the caller's token.
 
 use std::time::Duration;
@@ -12,9 +12,9 @@ use axum::{
     response::IntoResponse,
     routing::{delete, get, post},
 };
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::json;
-use vatwork_abi::services::SkipArguments;
+use vatwork_abi::services::{MoveArguments, SkipArguments};
 use vatwork_api::token::generate_token;
 use vatwork_client::{Error, Operator};
 use vatwork_types::{ComponentId, TokenId, TraceId, cluster_map::Grant, control::ClientChoice};
@@ -33,6 +33,7 @@ pub(super) fn build_routes() -> Router<Gateway> {
         .route("/v1/components/{name}/state", get(read_state))
         .route("/v1/components/{name}/queue", get(read_queue))
         .route("/v1/components/{name}/resume", post(resume_component))
+        .route("/v1/components/{name}/move", post(move_component))
         .route("/v1/traces/{trace}", get(list_trace))
         .route("/v1/audit", get(list_audit_records))
         .route("/v1/tokens", get(list_tokens).post(create_token))
@@ -113,6 +114,30 @@ async fn resume_component(Head(context, name): Head<String>, body: Bytes) -> Api
     let component = resolve_component(&operator, &name).await?;
     let result =
         operator.resume_and_observe(component, skip.then_some(SkipArguments { trap })).await;
+    finish_admin_request(&operator, result).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MoveBody {
+    shard: u32,
+    max_pause_ms: Option<u64>,
+    pin: Option<bool>,
+}
+
+async fn move_component(Head(context, name): Head<String>, body: Bytes) -> ApiResult {
+    context.caller.check_operator()?;
+    let MoveBody { shard, max_pause_ms, pin } = parse_body(&body)?;
+    let operator = create_operator(&context).await?;
+    let component = resolve_component(&operator, &name).await?;
+    let arguments = MoveArguments { shard, max_pause_ms, pin: pin.unwrap_or(true) };
+    finish_admin_request(&operator, operator.move_component(component, arguments).await).await
+}
+
+async fn finish_admin_request(
+    operator: &Operator,
+    result: Result<impl Serialize, Error>,
+) -> ApiResult {
     // A session that stays open expires.
     let _ = operator.get_pool().close_sessions().await;
     match result {
