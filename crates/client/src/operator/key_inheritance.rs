@@ -14,15 +14,18 @@ use crate::{Error, Result};
 
 impl Operator {
     /// The default shard of a deployment: the last host of a `predecessor` that has idempotency keys, since a
-    /// successor there needs no copy of them, or else a random one that has a majority, if any does.
+    /// successor there needs no copy of them, or else a random one that has a majority, if any does. It avoids
+    /// draining shards.
     pub async fn choose_shard(&self, predecessor: Option<ComponentId>) -> Result<ShardId> {
+        let (map, topology) = (self.get_cluster_map().await?, self.client.get_topology());
         if let Some(predecessor) = predecessor
             && let Some(page) = self.read_key_page(predecessor, None).await?
             && !page.keys.is_empty()
+            && let host = self.client.find_host(predecessor).await?
+            && !map.placement.draining_shards.contains(&host)
         {
-            return self.client.find_host(predecessor).await;
+            return Ok(host);
         }
-        let (map, topology) = (self.get_cluster_map().await?, self.client.get_topology());
         let mut available = Topology::clone(&topology);
         available.shards.retain(|shard, _| {
             map.shards.get(shard).is_some_and(|placement| map.has_quorum(placement))

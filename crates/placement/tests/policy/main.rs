@@ -156,14 +156,13 @@ fn neighbours_of_a_component_that_becomes_hot_leave_and_do_not_return() {
 }
 
 #[test]
-fn burst_of_load_moves_nothing() {
+fn bursts_of_load_move_nothing() {
     let traffic = Graph::new(Shape::Star, 200, 0.0, 1000);
     let mut cluster = settle_cluster(SEEDS[0], 8, &traffic);
-    cluster.delivery_us = 500.0;
-    let mut move_count = cluster.run_traffic(&traffic, 8).move_count;
-    cluster.delivery_us = 20.0;
-    move_count += cluster.run_traffic(&traffic, 60).move_count;
-    assert_eq!(move_count, 0);
+    for delivery_us in [500.0, 20.0].repeat(5) {
+        cluster.delivery_us = delivery_us;
+        assert_eq!(cluster.run_traffic(&traffic, 12).move_count, 0);
+    }
 }
 
 #[test]
