@@ -13,6 +13,7 @@ open bugs.
 - [jemalloc for the whole process](design/allocator.md)
 - [Who can write the audit log](design/audit-log.md)
 - [Independent audit](design/audit.md)
+- [Automatic placement](design/automatic-placement.md)
 - [Backpressure from inner components](design/backpressure.md)
 - [Backup and restore](design/backup.md)
 - [The baseline](design/baseline.md)

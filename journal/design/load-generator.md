@@ -39,3 +39,18 @@ little about the cluster.
   the fault that caused it. Windows are now drawn at their end.
 - Node status that failed to parse was treated like a node that did not answer, so the first reports had no resource
   figures and no reason. The cause was `serde(flatten)`, which cannot read integer map keys. A parse error is now printed.
+
+## Details as of 0.4
+
+- `--concurrency` limits the calls in flight itself, so its sessions do not [shed load](../../docs/overload.md).
+- Under overload, each generator thread stops at 200,000 calls in flight and falls behind its schedule. The load still
+  ends on time. The run then waits for replies until none has arrived for 60 s.
+
+With `partition`, all peer traffic passes through proxies for the whole run, which adds latency. With `http-keyed`, a request has
+no timeout, so one that reaches a paused or partitioned node waits for the repair.
+
+To measure faults that you inject yourself, run without `--faults`. The run then reports each stall: a latency above both
+200 ms and ten times the median 1-second p99. Keep more than half of such a run free of faults.
+
+Half of the bystanders are called from a session in another shard. The offenders are in two shards, and the bystanders there, the *neighbors*, have latency
+classes of their own. The first 30% of `--duration` is quiet. Each offence then runs to its end, followed by another 10%. `--offences` selects them, and `--help` describes them.
