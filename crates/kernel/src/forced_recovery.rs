@@ -166,6 +166,7 @@ impl Kernel {
         match postcard::from_bytes(encoded) {
             Ok(Comparison::Query { nonce, fence }) => {
                 self.raise_fence(peer, fence);
+                self.abort_moves_to(peer);
                 let peer_view = PeerView {
                     channel: self.read_channel(peer),
                     fence: self.get_fence(peer),

@@ -10,7 +10,6 @@ use vatwork_types::{ComponentId, Epoch, ShardId, TokenId};
 
 use crate::{
     flow_control::downstream::Trace,
-    location::get_location,
     names::get_root_name,
     quota::payers::Payer,
     references::bodies::{BodyId, find_body},
@@ -339,7 +338,9 @@ impl Identity {
 
     /// The shard that has the authoritative row of this object or promise.
     pub fn get_shard(&self) -> Option<ShardId> {
-        self.as_promise().map(|promise| promise.shard).or(self.get_component().map(get_location))
+        self.as_promise()
+            .map(|promise| promise.shard)
+            .or(self.get_component().map(|component| component.shard))
     }
 
     pub fn as_resolver(&self) -> Option<Resolver> {

@@ -11,11 +11,6 @@ use crate::{
     identity::{HolderId, HolderKind, Sender},
 };
 
-/// The host of a `component` that has never moved.
-pub fn get_location(component: ComponentId) -> ShardId {
-    component.shard
-}
-
 impl HolderId {
     /// The key that `component` has in `shard`, whether or not its rows are there.
     pub fn from_component(shard: ShardId, component: ComponentId) -> Self {

@@ -90,9 +90,10 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
         "exit_bits" => false,
         // One for each target of a rollout, as in the control group.
         "rollout_exits" => false,
-        // The home and the last host of an exit record, and each shard in which a component has been.
+        // The home and the last host of each exit record.
         "routes" => *row_count > 2 * count,
-        "residences" => *row_count > shard_count * count,
+        // Like exit bits, these describe references that can outlast their component.
+        "residences" | "lost_components" => false,
         "tree_members" => *row_count > trees.child_count,
         "tree_usage" => *row_count > shard_count * trees.parent_count,
         // An open bug: see `journal/bugs/terminated-tree-records.md`.

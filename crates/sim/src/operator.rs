@@ -137,6 +137,7 @@ impl Simulation {
             let [Report::Component(details), Report::Logs(records)] = &reports[..] else {
                 panic!("expected a component and its log, but got reports={reports:?}");
             };
+            tracing::debug!(summary = ?details.summary, wait = details.wait, "a component has queued events");
             if !details.wait.as_ref().is_some_and(|wait| wait.starts_with("the incomplete join")) {
                 continue;
             }

@@ -36,6 +36,8 @@ pub struct MovedComponent {
     pub transfer: Option<Transfer>,
     /// Its last host has deleted its rows, and the home has yet to learn that.
     pub has_end_in_transit: bool,
+    /// It is [lost](crate::moves), and the rest of its image is being discarded.
+    is_discarded: bool,
 }
 
 /// Memory is linear in the number of routes and residences.
@@ -60,7 +62,8 @@ impl MoveIndex {
                     index.obtain_component(component).transfer =
                         Some(Transfer { source, destination })
                 }
-                MoveSignal::Collection => {
+                MoveSignal::SourceLost => index.obtain_component(component).is_discarded = true,
+                MoveSignal::Collection | MoveSignal::Loss => {
                     index.obtain_component(component).has_end_in_transit = true
                 }
                 _ => {}
@@ -73,6 +76,9 @@ impl MoveIndex {
             if let Some(row) = home.and_then(|home| read_row(*home, key)) {
                 moved.add_host(component.shard, &row.status);
             }
+            moved.is_discarded |=
+                moved.transfer.is_some_and(|transfer| transfer.source == transfer.destination);
+            moved.is_live &= !moved.is_discarded;
         }
         index
     }
@@ -100,6 +106,9 @@ impl MoveIndex {
             let transfer = Transfer { source: arrival.source, destination: shard };
             self.obtain_component(component).transfer.get_or_insert(transfer);
         });
+        visit_rows(reader, |LostImageKey(component), _| {
+            self.obtain_component(component).is_discarded = true
+        });
         visit_rows(reader, |ResidenceKey(holder), residence| {
             self.residences.insert((shard, holder.to_component(shard)), residence);
         });
@@ -122,7 +131,7 @@ impl MoveIndex {
     }
 
     pub(super) fn check_hosts(&self, readers: &Readers, mismatches: &mut Findings) {
-        for (&component, moved) in &self.components {
+        for (&component, moved) in self.components.iter().filter(|(_, moved)| !moved.is_discarded) {
             let MovedComponent { hosts, routes, transfer, .. } = moved;
             let Some(&host) = hosts.first().filter(|_| hosts.len() == 1) else {
                 if !hosts.is_empty()
@@ -198,6 +207,7 @@ fn has_ended(readers: &Readers, component: ComponentId, moved: &MovedComponent) 
     !moved.routes.contains_key(&component.shard)
         && (read_row(home, ExitBits::get_key(holder))
             .is_some_and(|bits| bits.find_exit(holder).is_some())
+            || read_row(home, LostComponentKey(component)).is_some()
             || read_row(home, HeaderKey(()))
                 .is_some_and(|header| header.origin != ShardOrigin::Original))
 }

@@ -1,6 +1,6 @@
 //! Checks that every reference is in its component's tree, and that the tree's counts are exact.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vatwork_types::{ComponentId, ShardId};
 
@@ -8,6 +8,7 @@ use super::{Findings, Readers, moves::MoveIndex, read_row, visit_items_in_transi
 use crate::{
     channels::frame::Item,
     identity::HolderId,
+    moves::MoveSignal,
     ordering::reference_tree::{TreeChange, TreeNode},
     storage::{Key, reference_counts::visit_references, rows::Status, schema::*},
 };
@@ -22,6 +23,8 @@ struct TreeAuditor<'a> {
     round: u64,
     /// The counts that the items in transit account for.
     transit_counts: BTreeMap<Edge, i64>,
+    /// The shards that have registered for a component, and have yet to get its route.
+    unrouted_members: BTreeSet<(ShardId, ComponentId)>,
     /// Consecutive rows often reference one component.
     last_member: Option<(ShardId, ComponentId)>,
 }
@@ -38,9 +41,16 @@ pub(super) fn check_reference_trees(
         return;
     }
     let round = registrations.iter().map(|registration| registration.round).max().unwrap_or(0);
-    let (transit_counts, last_member) = Default::default();
-    let mut auditor =
-        TreeAuditor { readers, moves, mismatches, round, transit_counts, last_member };
+    let (transit_counts, unrouted_members, last_member) = Default::default();
+    let mut auditor = TreeAuditor {
+        readers,
+        moves,
+        mismatches,
+        round,
+        transit_counts,
+        unrouted_members,
+        last_member,
+    };
     visit_items_in_transit(readers, |source, peer, item| auditor.count_change(source, peer, item));
     for (&component, moved) in &moves.components {
         moved.routes.keys().for_each(|shard| auditor.check_member(*shard, component));
@@ -81,9 +91,18 @@ impl TreeAuditor<'_> {
     }
 
     fn count_change(&mut self, source: ShardId, peer: ShardId, item: Item) {
+        self.unrouted_members.extend(match &item {
+            Item::Tree(component, TreeChange::Register) => Some((source, *component)),
+            Item::Move(component, signal) if matches!(**signal, MoveSignal::Release { .. }) => {
+                Some((peer, *component))
+            }
+            _ => None,
+        });
         let Item::Tree(component, change) = item else { return };
         let (parent, child, delta) = match change {
-            TreeChange::Introduce | TreeChange::IntroduceWithRoute(_) => (source, peer, 1),
+            TreeChange::Introduce
+            | TreeChange::IntroduceWithRoute(_)
+            | TreeChange::RepeatRelease => (source, peer, 1),
             TreeChange::Leave { parent } => (parent, source, 1),
             TreeChange::Release { child } => (peer, child, 1),
             TreeChange::Register => (peer, source, -1),
@@ -102,7 +121,10 @@ impl TreeAuditor<'_> {
             return;
         }
         let host = self.moves.get_host(component);
-        if route.is_none() && host != component.shard {
+        if route.is_none()
+            && host != component.shard
+            && !self.unrouted_members.contains(&(shard, component))
+        {
             self.mismatches.push(format!(
                 "shard={shard} is in the tree of {component}, but has no route to shard={host}"
             ));

@@ -11,6 +11,9 @@ use crate::Kernel;
 impl Kernel {
     /// If not, an acknowledgement of `peer` follows.
     pub(crate) fn has_image_room(&mut self, peer: ShardId) -> bool {
+        if peer == self.shard {
+            return true;
+        }
         let window = self.channels.get_link_mut(peer).get_window(WindowKind::Images);
         window.get_used_bytes()
             < WindowKind::Images.get_capacity_bytes(self.config.flow_credit_bytes)

@@ -22,7 +22,7 @@ use crate::{
     replacement::create_loss_rejection,
     storage::{
         rows::{Event, Referent, Status},
-        schema::{ChargeKey, ComponentKey, EntryKey, PromiseKey, ResidenceKey},
+        schema::{ChargeKey, ComponentKey, EntryKey, LostComponentKey, PromiseKey, ResidenceKey},
     },
     transaction::{check_limit, check_method_name, check_name_kind, check_value_size},
 };
@@ -193,6 +193,8 @@ impl Kernel {
             Identity::Object(ObjectId { owner, .. }) | Identity::Admin(owner) => {
                 if owner.shard != self.shard
                     && self.store.find_collected_exit(self.get_holder_id(owner)).is_none()
+                    && self.get_location(owner) != self.shard
+                    && self.store.get(LostComponentKey(owner)).is_none()
                 {
                     self.validate_shard(self.get_location(owner))?;
                 }

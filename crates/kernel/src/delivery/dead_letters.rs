@@ -73,7 +73,7 @@ impl Kernel {
         self.store_dead_letter(component, event, describe_reason(reason));
     }
 
-    pub(super) fn store_dead_letter(&mut self, component: HolderId, event: Event, cause: String) {
+    pub(crate) fn store_dead_letter(&mut self, component: HolderId, event: Event, cause: String) {
         let is_collected = self.store.find_collected_exit(component).is_some();
         let component = if is_collected { HolderId::KERNEL } else { component };
         if component == HolderId::KERNEL {

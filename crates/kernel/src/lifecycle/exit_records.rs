@@ -75,7 +75,7 @@ impl ExitBits {
             .then_some(CollectedExit { is_private: bits & PRIVATE_BIT != 0 })
     }
 
-    fn record_exit(&mut self, component: HolderId, exit: CollectedExit) {
+    pub fn record_exit(&mut self, component: HolderId, exit: CollectedExit) {
         let (index, shift) = Self::get_position(component);
         let length = self.0.len().max(index + 1);
         self.0.resize(length, 0);

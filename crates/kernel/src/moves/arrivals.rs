@@ -77,5 +77,6 @@ impl Kernel {
             let report = MoveReport { previous_shard: source.0, shard: self.shard.0, pause_us };
             self.answer_move_request(holder, Ok(report));
         }
+        self.terminate_late_member(holder);
     }
 }

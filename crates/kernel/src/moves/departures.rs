@@ -413,6 +413,18 @@ impl Kernel {
         }
     }
 
+    /// `destination` may have lost the modules and keys that it has been sent.
+    pub(crate) fn abort_moves_to(&mut self, destination: ShardId) {
+        let departures = self
+            .moves
+            .departures
+            .iter()
+            .filter(|(_, departure)| departure.destination == destination);
+        for component in Vec::from_iter(departures.map(|(component, _)| *component)) {
+            self.abort_move(component, &format!("shard={destination} is being recovered"));
+        }
+    }
+
     pub(crate) fn abort_all_moves(&mut self, cause: &str) {
         while let Some((component, departure)) = self.moves.departures.pop_first() {
             self.abort_departure(component, departure, cause.to_owned());

@@ -15,6 +15,7 @@
 //! | `routes` | Spreads a hold and its release through the tree. |
 //! | `held_messages` | The messages that wait for a release. |
 //! | `exits` | Tells the home of a termination elsewhere. |
+//! | `losses` | Tells the home that the component was lost with another shard. |
 //! | [`image`] | Transfers the rows. |
 //! | [`policy`] | What an automatic move carries. |
 //!
@@ -35,6 +36,7 @@ mod departures;
 mod exits;
 mod held_messages;
 pub mod image;
+mod losses;
 pub mod policy;
 mod requests;
 mod routes;
@@ -58,7 +60,7 @@ use crate::{
     channels::frame::Item,
     identity::HolderId,
     scheduler::{Task, TaskKind, TaskState, WorkClass},
-    storage::routes::RouteState,
+    storage::{routes::RouteState, schema::ComponentKey},
 };
 
 const MOVE_TASK: Task = Task::for_shard(TaskKind::Moves, WorkClass::Foreground);
@@ -91,6 +93,10 @@ pub enum MoveSignal {
     },
     /// To the home: the last host has deleted the exit record.
     Collection,
+    /// To the home: the component was lost, and no survivor has any of its rows.
+    Loss,
+    /// From the replacement of a source: the rest of the image is lost.
+    SourceLost,
 }
 
 /// All of this is volatile. A new leader aborts the moves that it can, and reads the held messages again.
@@ -169,6 +175,11 @@ impl Kernel {
                 self.receive_release(peer, component, version, host)
             }
             MoveSignal::Departure(arrival) => self.begin_arrival(component, arrival),
+            MoveSignal::Handover if self.is_lost_image(peer, component) => {
+                self.end_lost_image(component)
+            }
+            MoveSignal::Loss => self.receive_loss(component),
+            MoveSignal::SourceLost => self.cancel_arrival(peer, component),
             MoveSignal::Handover => self.finish_arrival(component),
             MoveSignal::Exit { is_private } => self.receive_exit(component, is_private),
             MoveSignal::Collection => self.receive_collection(component),
@@ -190,7 +201,16 @@ impl Kernel {
                 self.is_plausible_route(component, version, host)
             }
             MoveSignal::Departure(ref arrival) => !is_host && arrival.source == peer,
+            MoveSignal::Handover if self.is_lost_image(peer, component) => true,
             MoveSignal::Handover => is_host && self.find_arrival_source(component) == Some(peer),
+            MoveSignal::SourceLost => {
+                self.find_arrival_source(component) == Some(peer)
+                    && (!is_host || self.is_importing(self.get_holder_id(component)))
+            }
+            MoveSignal::Loss => {
+                component.shard == self.shard
+                    && self.store.get(ComponentKey(self.get_holder_id(component))).is_none()
+            }
             MoveSignal::Exit { .. } | MoveSignal::Collection => {
                 component.shard == self.shard && route.host == peer
             }

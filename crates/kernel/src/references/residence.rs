@@ -41,6 +41,12 @@ pub struct Residence {
 }
 
 impl Residence {
+    /// For a shard that has none of the component's entries, and will get none.
+    pub fn new(are_objects_local: bool) -> Self {
+        let live_objects = if are_objects_local { LiveObjects::All } else { LiveObjects::None };
+        Self { live_objects, ..Self::default() }
+    }
+
     /// Whether the shard has no row in `remote_objects` for the component's object `name`.
     pub fn is_local(&self, name: LocalName) -> bool {
         if has_ended(name, self.incarnation) {
@@ -84,7 +90,7 @@ impl Store {
     /// Like [`Self::get_live_incarnation`], and also present while the entries of `holder` are leaving.
     pub fn get_counting_incarnation(&mut self, holder: HolderId) -> Option<Incarnation> {
         self.get_live_incarnation(holder)
-            .or_else(|| self.get(ImageExportKey(holder)).map(|export| export.incarnation))
+            .or_else(|| self.get(ImageExportKey(holder))?.counting_incarnation)
     }
 }
 

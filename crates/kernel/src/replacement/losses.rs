@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use vatwork_types::{ComponentId, ShardId, state::StateReader};
 
-use super::{keys::RetainedKeys, survey::Survey};
+use super::{keys::RetainedKeys, moved::Fate, survey::Survey};
 use crate::{
     audit::{read_row, visit_rows},
-    channels::frame::{Item, decode_items},
+    channels::frame::decode_items,
     identity::{HolderId, Message},
     references::bodies::inline_body,
     storage::{
@@ -22,7 +22,7 @@ use crate::{
 pub struct LossReport {
     /// False if an earlier attempt has deleted the stale replica. Only `dead_letter_count` is known then.
     pub has_stale_replica: bool,
-    /// The live components in the stale replica. Later ones are unknown.
+    /// The live components in the stale replica that no survivor hosts, and those that are known to have moved here.
     pub components: Vec<ComponentId>,
     /// The one-way messages of which a copy was found.
     pub dead_letter_count: usize,
@@ -33,6 +33,20 @@ pub struct LossReport {
 
 /// A one-way message, and the cause of its dead letter.
 pub type LostMessage = (Message, String);
+
+/// The cause of the dead letter of a one-way `message`.
+pub fn describe_lost_message(message: &Message, last_state: &str) -> String {
+    let target = match (message.target.get_component(), message.target.as_promise()) {
+        (Some(owner), _) => owner.to_string(),
+        (_, Some(promise)) => promise.to_string(),
+        _ => "Spawner".to_owned(),
+    };
+    format!(
+        "the shard lost its state; delivery from sender={} to target={target} is unknown \
+             (last seen {last_state})",
+        message.sender
+    )
+}
 
 #[derive(Default)]
 pub struct Losses {
@@ -79,16 +93,7 @@ impl Losses {
         if !message.is_one_way() {
             return;
         }
-        let target = match (message.target.get_component(), message.target.as_promise()) {
-            (Some(owner), _) => owner.to_string(),
-            (_, Some(promise)) => promise.to_string(),
-            _ => "Spawner".to_owned(),
-        };
-        let cause = format!(
-            "the shard lost its state; delivery from sender={} to target={target} is unknown \
-             (last seen {last_state})",
-            message.sender
-        );
+        let cause = describe_lost_message(&message, last_state);
         self.messages.push((message, cause));
     }
 
@@ -122,13 +127,13 @@ impl Losses {
         visit_rows(reader, |PipelinedKey(..), message| {
             self.add_message(*message, "waiting for its target promise");
         });
+        visit_rows(reader, |HeldMessageKey(..), message| {
+            self.add_message(*message, "waiting for the move of its target");
+        });
         visit_rows(reader, |FlowItemKey(..), item| {
-            if let Item::Message(message)
-            | Item::KeyedMessage(message, _)
-            | Item::Spawn(message, _) = item
-            {
-                self.add_message(*message, "in its sender's flow queue");
-            }
+            item.list_messages()
+                .into_iter()
+                .for_each(|message| self.add_message(message, "in its sender's flow queue"));
         });
         visit_rows(reader, |SegmentKey(peer, sequence), segment| {
             let other_end = survey.channels.get(&(peer, shard));
@@ -136,12 +141,9 @@ impl Losses {
                 return;
             }
             for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
-                if let Item::Message(message)
-                | Item::KeyedMessage(message, _)
-                | Item::Spawn(message, _) = item
-                {
-                    self.add_message(*message, "in its sender's outbox");
-                }
+                item.list_messages()
+                    .into_iter()
+                    .for_each(|message| self.add_message(message, "in its sender's outbox"));
             }
         });
     }
@@ -152,11 +154,22 @@ impl Losses {
         reader: &dyn StateReader,
         survey: &Survey,
     ) {
+        let mut components = BTreeSet::new();
         visit_rows(reader, |ComponentKey(holder), row| {
             if matches!(row.status, Status::Running | Status::Suspended { .. }) {
-                self.report.components.push(holder.to_component(shard));
+                components.insert(holder.to_component(shard));
             }
         });
+        for (component, routed) in &survey.routed_components {
+            match routed.fate {
+                Fate::Hosted { .. } => _ = components.remove(component),
+                Fate::PartlyImported(transfer) if transfer.source == shard => {
+                    _ = components.insert(*component)
+                }
+                _ => components.extend(routed.lost_hosts.contains(&shard).then_some(*component)),
+            }
+        }
+        self.report.components = components.into_iter().collect();
         let mut cursors = BTreeMap::new();
         visit_rows(reader, |ChannelKey(peer), row| {
             cursors.extend([(peer, row.next_inbound_sequence)])

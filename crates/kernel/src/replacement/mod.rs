@@ -3,7 +3,8 @@
 //! A replacement has no components. Its rows are those that the lost shard would have if it had
 //! dropped everything but its [idempotency keys](keys): the counts that other shards rely on, and outboxes that release all others
 //! and reject each promise that it could have settled. The other shards need no repair of their own,
-//! except that they build their [reference trees](crate::ordering::reference_tree::registration) anew.
+//! except that they build their [reference trees](crate::ordering::reference_tree::registration) anew, and give up the
+//! components that had [moved] to a lost shard.
 //!
 //! The rows follow from a consistent cut of the survivors. They stay valid after the cut, because a
 //! lost shard sends nothing, and whatever the survivors send it later waits in their outboxes.
@@ -11,13 +12,14 @@
 
 mod keys;
 mod losses;
+mod moved;
 mod rows;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use losses::LossReport;
 use losses::Losses;
+pub use losses::{LossReport, describe_lost_message};
 use rows::Replacements;
 use survey::Survey;
 use vatwork_abi::{Reason, Rejection};
@@ -31,7 +33,10 @@ use crate::{
     audit::{list_orphaned_promises, moves::MoveIndex},
     delivery::routing::create_failure,
     identity::Identity,
-    storage::{rows::ShardOrigin, schema::HeaderKey},
+    storage::{
+        rows::ShardOrigin,
+        schema::{HeaderKey, LostComponentKey},
+    },
 };
 
 pub struct ReplacementPlan {
@@ -50,12 +55,10 @@ pub fn plan_replacements(
 ) -> ReplacementPlan {
     let (stale_replicas, survivors) =
         shards.iter().copied().partition(|(shard, _)| lost_shards.contains(shard));
-    let mut survey = Survey::read_survivors(&survivors, lost_shards);
-    survey.orphaned_promises.extend(list_orphaned_promises(
-        &survivors,
-        &MoveIndex::read(&survivors),
-        sorter,
-    ));
+    let (mut survey, moves) =
+        (Survey::read_survivors(&survivors, lost_shards), MoveIndex::read(&survivors));
+    survey.routed_components = moved::list_routed_components(&survivors, &moves, lost_shards);
+    survey.orphaned_promises.extend(list_orphaned_promises(&survivors, &moves, sorter));
     let find_losses = |(shard, replica)| (shard, Losses::find(shard, replica, &mut survey));
     let all_losses = Vec::from_iter(stale_replicas.into_iter().map(find_losses));
     let mut replacements = Replacements::build(survey, lost_shards, unix_time_us);
@@ -78,22 +81,27 @@ pub fn create_loss_rejection() -> Rejection<Identity> {
 }
 
 impl Kernel {
-    /// Whether `component`, which has no row, may have existed before this shard was replaced.
+    /// Whether `component`, which has no row, was lost with another shard, or may have existed before this one was replaced.
     pub(crate) fn is_lost_component(&mut self, component: ComponentId) -> bool {
-        self.find_local_holder(component).is_some_and(|holder| self.is_restored_holder(holder))
-            && self
-                .store
-                .get(HeaderKey(()))
-                .is_some_and(|header| header.origin != ShardOrigin::Original)
+        let Some(holder) = self.find_local_holder(component) else { return false };
+        let header = self.store.get(HeaderKey(()));
+        (header.is_some_and(|header| header.origin != ShardOrigin::Original)
+            && self.is_restored_holder(holder))
+            || self.store.get(LostComponentKey(component)).is_some()
     }
 
     /// Says why `component` has no row. Only an operator's import can name one that never existed.
     pub(crate) fn describe_absent_component(&mut self, component: ComponentId) -> String {
-        match self.is_lost_component(component) {
-            true => {
+        if !self.is_lost_component(component) {
+            return format!("component={component} does not exist in shard={}", self.shard);
+        }
+        match self.store.get(LostComponentKey(component)) {
+            Some(()) => format!(
+                "component={component} was lost with the state of a shard to which it had moved"
+            ),
+            None => {
                 format!("component={component} was lost with the state of shard={}", self.shard)
             }
-            false => format!("component={component} does not exist in shard={}", self.shard),
         }
     }
 

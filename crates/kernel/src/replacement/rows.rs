@@ -5,8 +5,9 @@ use std::{
     ops::Range,
 };
 
+use vatwork_abi::{Outcome, Value};
 use vatwork_types::{
-    ShardId,
+    ComponentId, ShardId,
     inspect::DeadLetter,
     state::{Write, WriteSet},
 };
@@ -15,16 +16,19 @@ use super::{
     create_loss_rejection,
     keys::SESSION_TABLES,
     losses::Losses,
+    moved::{Fate, RoutedComponent},
     survey::{Holding, SentBody, Survey},
 };
 use crate::{
+    audit::moves::Transfer,
     channels::{MAX_SEGMENT_ITEM_COUNT, frame::Item},
     identity::{HolderId, Identity, Message, PromiseId, Sender},
-    location::get_location,
+    lifecycle::exit_records::ExitBits,
+    moves::MoveSignal,
     ordering::reference_tree::registration::Registration,
     promises::value_cycles::CycleSearch,
-    references::{bodies::StoredBody, is_counted},
-    storage::{Key, MAX_PAGE_BYTES, encode, rows::*, schema::*},
+    references::{bodies::StoredBody, is_counted, residence::Residence},
+    storage::{Key, MAX_PAGE_BYTES, decode, encode, rows::*, schema::*},
 };
 
 /// The holdings of one identity.
@@ -35,12 +39,19 @@ pub struct Replacements {
     rows: BTreeMap<ShardId, BTreeMap<Vec<u8>, Vec<u8>>>,
     /// By lost shard and survivor.
     outboxes: BTreeMap<(ShardId, ShardId), Vec<Item>>,
+    routed_components: BTreeMap<ComponentId, RoutedComponent>,
+    /// The survivors that await each promise which stays pending in a replacement.
+    subscribers: BTreeMap<PromiseId, Vec<ShardId>>,
 }
 
 impl Replacements {
-    pub fn build(survey: Survey, lost_shards: &BTreeSet<ShardId>, unix_time_us: u64) -> Self {
+    pub fn build(mut survey: Survey, lost_shards: &BTreeSet<ShardId>, unix_time_us: u64) -> Self {
         let rows = lost_shards.iter().map(|shard| (*shard, BTreeMap::new())).collect();
-        let mut replacements = Self { rows, outboxes: BTreeMap::new() };
+        let (outboxes, routed_components, subscribers) = Default::default();
+        let mut replacements = Self { rows, outboxes, routed_components, subscribers };
+        for (component, routed) in survey.routed_components {
+            replacements.add_routed_component(component, routed);
+        }
         for shard in lost_shards {
             let registration = Registration::new(survey.registration_round + 1);
             replacements.put_row(*shard, RegistrationKey(()), registration);
@@ -57,21 +68,23 @@ impl Replacements {
             .keys()
             .for_each(|survivor| replacements.send_item(*survivor, Item::ProbesLost));
         for (promise, subscriber) in survey.subscriptions {
-            replacements
-                .outboxes
-                .entry((promise.shard, subscriber))
-                .or_default()
-                .push(create_settlement(promise));
+            match replacements.get_outcome(promise) {
+                Some(outcome) => replacements.push_item(
+                    promise.shard,
+                    subscriber,
+                    Item::Settle(promise, outcome),
+                ),
+                None => {
+                    replacements.subscribers.entry(promise).or_default().push(subscriber);
+                    survey.holdings.entry((Identity::Promise(promise), promise.shard)).or_default();
+                }
+            }
         }
         for (component, balance_bytes) in survey.charge_balances {
             replacements.balance_charges(component, balance_bytes);
         }
         for (source, survivor, body) in survey.received_bodies {
-            replacements
-                .outboxes
-                .entry((source, survivor))
-                .or_default()
-                .push(Item::ReleaseBody(body));
+            replacements.push_item(source, survivor, Item::ReleaseBody(body));
         }
         for ((shard, body), SentBody { sources, chunks }) in survey.sent_bodies {
             let stored_chunk_count = chunks.len() as u32;
@@ -107,17 +120,115 @@ impl Replacements {
     /// Sends `item` from any replacement. Does nothing if `destination` is lost too.
     fn send_item(&mut self, destination: ShardId, item: Item) {
         if let Some(&source) = self.rows.keys().next().filter(|_| !self.is_lost(destination)) {
-            self.outboxes.entry((source, destination)).or_default().push(item);
+            self.push_item(source, destination, item);
         }
     }
 
+    fn push_item(&mut self, source: ShardId, destination: ShardId, item: Item) {
+        self.outboxes.entry((source, destination)).or_default().push(item);
+    }
+
+    fn add_routed_component(&mut self, component: ComponentId, routed: RoutedComponent) {
+        let (home, holder) = (component.shard, HolderId::from_home(component));
+        let create_item = |signal| Item::Move(component, Box::new(signal));
+        if let Some(route) = routed.route {
+            routed
+                .routed_shards
+                .iter()
+                .for_each(|shard| self.put_row(*shard, RouteKey(component), route));
+        }
+        let is_hosted = matches!(routed.fate, Fate::Hosted { .. });
+        if self.is_lost(home) && routed.route.is_some() {
+            self.put_row(home, ResidenceKey(holder), Residence::new(!is_hosted));
+        }
+        match routed.fate {
+            Fate::Hosted { host, exit, source } => {
+                if let Some(source) = source {
+                    self.push_item(source, host, create_item(MoveSignal::Handover));
+                }
+                if let Some((exit, rows)) = exit.zip(self.rows.get(&home)) {
+                    let key = ExitBits::get_key(holder);
+                    let mut bits: ExitBits =
+                        rows.get(&key.to_bytes()).map(|row| decode(row)).unwrap_or_default();
+                    bits.record_exit(holder, exit);
+                    self.put_row(home, key, bits);
+                }
+            }
+            Fate::PartlyExported(Transfer { source, destination }) => {
+                let key = ResidenceKey(HolderId::from_component(destination, component));
+                self.put_row(destination, key, Residence::new(true));
+                self.put_row(destination, LostImageKey(component), source);
+            }
+            Fate::PartlyImported(Transfer { source, destination }) => {
+                self.push_item(source, destination, create_item(MoveSignal::SourceLost));
+            }
+            // Each precedes its shard's registration, which the home would otherwise answer with a route to that shard.
+            Fate::Lost if routed.is_routed_by_home => {
+                routed
+                    .lost_hosts
+                    .iter()
+                    .for_each(|shard| self.push_item(*shard, home, create_item(MoveSignal::Loss)));
+            }
+            Fate::Lost | Fate::Discarding => {}
+        }
+        if !is_hosted {
+            routed
+                .lost_hosts
+                .iter()
+                .for_each(|shard| self.put_row(*shard, LostComponentKey(component), ()));
+        }
+        self.routed_components.insert(component, routed);
+    }
+
+    fn find_fate(&self, component: ComponentId) -> Option<Fate> {
+        self.routed_components.get(&component).map(|routed| routed.fate)
+    }
+
+    /// The outcome of a `promise` whose record is lost. Only the monitor of a component in a survivor stays pending.
+    fn get_outcome(&self, promise: PromiseId) -> Option<Outcome<Identity>> {
+        let monitored = promise
+            .get_monitored()
+            .and_then(|component| Some((component, self.find_fate(component)?)));
+        let Some((component, Fate::Hosted { exit, .. })) = monitored else {
+            return Some(Err(create_loss_rejection()));
+        };
+        let proof = if exit?.is_private {
+            Identity::PrivateProof(component)
+        } else {
+            Identity::Proof(component)
+        };
+        Some(Ok(Value::from_slot(proof)))
+    }
+
     /// Withdraws what the lost shards had charged, and expects the survivors to withdraw theirs.
-    fn balance_charges(&mut self, Sender { shard, holder }: Sender, balance_bytes: i64) {
-        if balance_bytes < 0 && self.is_lost(shard) {
-            let usage = Usage { queued_bytes: -balance_bytes, ..Usage::default() };
-            self.put_row(shard, UsageKey(holder), usage);
-        } else if balance_bytes > 0 {
-            self.send_item(shard, Item::Charge(holder, -balance_bytes));
+    fn balance_charges(&mut self, sender: Sender, balance_bytes: i64) {
+        let shard = match self.find_fate(sender.to_component()) {
+            Some(Fate::Hosted { host, .. }) if !sender.holder.is_session() => host,
+            _ => sender.shard,
+        };
+        let holder = sender.to_holder(shard);
+        match (balance_bytes, self.is_lost(shard)) {
+            (0, _) => {}
+            (_, true) => self.put_row(
+                shard,
+                UsageKey(holder),
+                Usage { queued_bytes: -balance_bytes, ..Usage::default() },
+            ),
+            (_, false) => self.send_item(shard, Item::Charge(holder, -balance_bytes)),
+        }
+    }
+
+    /// Whether the replacement of `shard` has the record of `identity`, or needs no count of it.
+    fn is_original(&self, shard: ShardId, identity: Identity) -> bool {
+        let is_home = identity.get_shard() == Some(shard);
+        match identity
+            .get_component()
+            .filter(|_| matches!(identity, Identity::Object(_)))
+            .and_then(|owner| self.find_fate(owner))
+        {
+            Some(Fate::Hosted { .. }) => false,
+            Some(Fate::PartlyExported(transfer)) => is_home || transfer.destination == shard,
+            _ => is_home,
         }
     }
 
@@ -125,12 +236,13 @@ impl Replacements {
     /// Every other count that is kept for a lost shard ends.
     fn balance_counts(&mut self, identity: Identity, mut holdings: Holdings) {
         let owner = identity.get_shard().expect("a counted identity has a shard");
-        let mut parent = match self.is_lost(owner) {
+        let mut parent = match self.is_lost(owner) && self.is_original(owner, identity) {
             true => Some(owner),
             false => self.find_parent(&holdings),
         };
-        let lost_holders =
-            holdings.keys().filter(|shard| self.is_lost(**shard) && **shard != owner);
+        let lost_holders = holdings
+            .keys()
+            .filter(|shard| self.is_lost(**shard) && !self.is_original(**shard, identity));
         for shard in Vec::from_iter(lost_holders.copied()) {
             if let Some(parent) = parent {
                 holdings.entry(parent).or_default().balance -= 1;
@@ -166,19 +278,28 @@ impl Replacements {
         let (reference_count, exported_count) = (balance.unsigned_abs(), balance.unsigned_abs());
         match identity {
             Identity::Promise(promise) => {
-                let outcome = (promise.shard == shard).then(|| Err(create_loss_rejection()));
-                let row = Promise {
-                    reference_count,
-                    exported_count,
-                    parent,
-                    outcome,
-                    ..Promise::default()
-                };
+                let mut row =
+                    Promise { reference_count, exported_count, parent, ..Promise::default() };
+                if promise.shard == shard {
+                    row.outcome = self.get_outcome(promise);
+                    for subscriber in self
+                        .subscribers
+                        .remove(&promise)
+                        .into_iter()
+                        .flatten()
+                        .map(Subscriber::Shard)
+                    {
+                        row.reference_count += 1;
+                        match push_index(&mut row.subscribers) {
+                            0 => row.first_subscriber = Some(subscriber),
+                            index => self.put_row(shard, SubscriberKey(promise, index), subscriber),
+                        }
+                    }
+                }
                 self.put_row(shard, PromiseKey(promise), row);
             }
-            // The objects of a lost component are not counted in its own shard.
-            Identity::Object(object) if get_location(object.owner) != shard => {
-                let parent = parent.unwrap_or(get_location(object.owner));
+            Identity::Object(object) if !self.is_original(shard, identity) => {
+                let parent = parent.unwrap_or(shard);
                 self.put_row(
                     shard,
                     RemoteObjectKey(object),
@@ -228,10 +349,7 @@ impl Replacements {
     fn detach_message(&self, shard: ShardId, message: Message) -> Box<Message> {
         let is_root = |slot: &Identity| matches!(slot, Identity::Object(_)) && !is_counted(slot);
         let is_intact = is_root(&message.target)
-            && message
-                .target
-                .get_component()
-                .is_some_and(|owner| !self.is_lost(get_location(owner)))
+            && message.target.get_component().is_some_and(|owner| !self.is_lost(owner.shard))
             && message.arguments.slots.iter().all(is_root);
         let intact_parts = is_intact.then(|| (message.target, message.arguments.slots.clone()));
         let mut copy = message.remove_references(shard);

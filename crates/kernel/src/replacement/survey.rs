@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use vatwork_types::{ShardId, state::StateReader};
+use vatwork_types::{ComponentId, ShardId, state::StateReader};
 
+use super::moved::RoutedComponent;
 use crate::{
     audit::{
         Readers,
@@ -13,6 +14,7 @@ use crate::{
     },
     channels::frame::{Item, decode_items},
     identity::{Identity, Message, ObjectId, PromiseId, Sender},
+    moves::image::Row,
     ordering::locations::LocationReport,
     quota::get_reported_bytes,
     references::{
@@ -39,6 +41,7 @@ pub struct Survey {
     pub epochs: BTreeMap<ShardId, u32>,
     /// The latest round in which a survivor has built its reference trees.
     pub registration_round: u64,
+    pub routed_components: BTreeMap<ComponentId, RoutedComponent>,
     pub holdings: BTreeMap<(Identity, ShardId), Holding>,
     /// Each component's `queued_bytes`, minus what the survivors have reported.
     pub charge_balances: BTreeMap<Sender, i64>,
@@ -131,7 +134,8 @@ impl Survey {
             self.add_holding(Identity::Object(object), shard, row.exported_count, None);
         });
         visit_rows(reader, |RemoteObjectKey(object), row| {
-            self.add_holding(Identity::Object(object), shard, row.exported_count, Some(row.parent));
+            let parent = Some(row.parent).filter(|parent| *parent != shard);
+            self.add_holding(Identity::Object(object), shard, row.exported_count, parent);
         });
         visit_rows(reader, |PromiseKey(promise), row| {
             self.add_holding(Identity::Promise(promise), shard, row.exported_count, row.parent);
@@ -191,6 +195,14 @@ impl Survey {
         if let Item::Decrement(identity) = *item {
             self.add_balance(identity, destination, -1);
         }
+        if let Item::Image(page) = item {
+            for row in &page.rows {
+                if let Row::Entry(name, entry) = row {
+                    let object = Identity::Object(ObjectId { owner: page.component, name: *name });
+                    self.add_holding(object, destination, entry.exported_count, None);
+                }
+            }
+        }
         if let Some((sender, bytes)) = item.find_queued_bytes(source, destination) {
             self.add_charge_balance(sender, bytes);
         }
@@ -203,16 +215,24 @@ impl Survey {
         item: Item,
         reader: &dyn StateReader,
     ) {
-        let (Item::Message(mut message)
-        | Item::KeyedMessage(mut message, _)
-        | Item::Spawn(mut message, _)) = item
-        else {
-            return;
+        let resolvers = match &item {
+            Item::Image(page) => page.rows.iter().flat_map(Row::list_resolvers).collect(),
+            _ => Vec::from_iter(item.get_message().into_iter().flat_map(Message::iter_resolvers)),
         };
-        if message.is_one_way() {
+        self.orphaned_promises.extend(resolvers.iter().map(|resolver| resolver.promise));
+        for mut message in item.list_messages().into_iter().filter(Message::is_one_way) {
             inline_body(&mut message.arguments, |key| read_row(reader, key));
+            self.unacknowledged_messages.entry(lost_shard).or_default().push(message);
         }
-        self.orphaned_promises.extend(message.iter_resolvers().map(|resolver| resolver.promise));
-        self.unacknowledged_messages.entry(lost_shard).or_default().push(*message);
+    }
+}
+
+impl Item {
+    /// Includes those in the page of an image.
+    pub(super) fn list_messages(&self) -> Vec<Message> {
+        match self {
+            Self::Image(page) => page.rows.iter().filter_map(Row::get_message).cloned().collect(),
+            _ => Vec::from_iter(self.get_message().cloned()),
+        }
     }
 }

@@ -388,6 +388,11 @@ define_tables! {
     /// The epochs and the generation of each live component that has arrived from another shard. Each leader has a copy.
     84 Lazy Translated name_origins: NameOriginKey(component: HolderId) => crate::names::NameOrigin;
 
+    /// The components that were lost outside their homes: in the home, and in the replacements that routes had named.
+    95 Lazy Stays lost_components: LostComponentKey(component: ComponentId) => ();
+    /// In a replacement: the shard that has yet to send the last page of a lost component.
+    96 Lazy Stays lost_images: LostImageKey(component: ComponentId) => ShardId;
+
     /// The non-empty flow queues.
     52 Resident Drained flows: FlowKey(sender: HolderId, peer: ShardId, destination: Destination)
         => FlowQueue;

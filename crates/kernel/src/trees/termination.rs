@@ -4,6 +4,8 @@
 //! members. So the tree cannot outgrow the request, however deep it is. Each member then ends like
 //! any other component.
 //!
+//! A member whose image is in transit ends when that has arrived, and its source confirms nothing before the release.
+//!
 //! The request stays at the head of the admin lane until every shard has confirmed its scan. Orders
 //! and confirmations are repeated signals: channel items would wait behind the tree's own traffic.
 
@@ -22,6 +24,7 @@ use crate::{
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         KeyRange,
+        routes::RouteState,
         rows::{Lane, Status},
         schema::{TerminatedTreeKey, TreeMemberKey},
     },
@@ -130,7 +133,8 @@ impl Kernel {
     fn list_unconfirmed_shards(&self, tree: ComponentId) -> BTreeSet<ShardId> {
         let TreeTerminations { unfinished_trees, confirmations } = &self.trees.terminations;
         let peers = self.lifecycle.get_shards().difference(&confirmations[&tree]).copied();
-        let own_shard = unfinished_trees.contains_key(&tree).then_some(self.shard);
+        let own_shard =
+            (unfinished_trees.contains_key(&tree) || self.has_held_route()).then_some(self.shard);
         peers.filter(|shard| *shard != self.shard).chain(own_shard).collect()
     }
 
@@ -166,9 +170,20 @@ impl Kernel {
         if host == self.shard {
             return self.receive_tree_confirmation(self.shard, tree);
         }
+        if self.has_held_route() {
+            return;
+        }
         let signal =
             TreeSignal::Terminated { tree, shard_count: self.lifecycle.get_shards().len() };
         self.channels.get_signals_mut(host).trees.push(signal);
+    }
+
+    /// Whether a member may have left this shard, and have yet to end in its destination.
+    fn has_held_route(&self) -> bool {
+        self.store
+            .routes
+            .iter()
+            .any(|(_, route)| matches!(route.state, RouteState::Held | RouteState::InTransfer))
     }
 
     fn receive_tree_confirmation(&mut self, shard: ShardId, tree: ComponentId) {
@@ -195,7 +210,9 @@ impl Kernel {
         for (TreeMemberKey(component), member) in
             self.store.scan_bounded_page(&mut row.unscanned, PAGE_ROW_COUNT)
         {
-            if member.ancestry.ancestors.contains(&tree) {
+            if member.ancestry.ancestors.contains(&tree)
+                && self.find_arrival_source(self.get_component_id(component)).is_none()
+            {
                 self.terminate_tree_member(component, &row.reason);
             }
         }
@@ -205,6 +222,16 @@ impl Kernel {
         }
         self.store.insert(TerminatedTreeKey(tree), row);
         TaskState::from_readiness(!self.trees.terminations.unfinished_trees.is_empty())
+    }
+
+    /// The image of `component` is complete. Ends it if the scan of one of its trees may have missed it.
+    pub(crate) fn terminate_late_member(&mut self, component: HolderId) {
+        let ancestors = self.store.get_ancestors(component).to_vec();
+        let find_reason = |tree| Some(self.store.get(TerminatedTreeKey(tree))?.reason.clone());
+        if let Some(reason) = ancestors.into_iter().find_map(find_reason) {
+            tracing::info!(shard = %self.shard, "a member of a terminated tree has arrived");
+            self.terminate_tree_member(component, &reason);
+        }
     }
 
     fn terminate_tree_member(&mut self, component: HolderId, reason: &str) {

@@ -10,9 +10,9 @@ use std::{
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vatwork_abi::{ModuleHash, Reason, services::*};
+use vatwork_abi::{ModuleHash, Reason, Rejection, services::*};
 use vatwork_kernel::KernelConfig;
-use vatwork_types::{request::*, session::*};
+use vatwork_types::{ComponentId, request::*, session::*};
 
 use crate::{pending_commands::PendingCommands, random_guest::*, random_moves::*, support::*};
 
@@ -208,8 +208,9 @@ impl Simulation {
         }
     }
 
-    /// Rolls `stale_shards` back and then replaces them, while the other shards keep working.
-    fn lose_shards(&mut self, stale_shards: &[u32]) {
+    /// Rolls `stale_shards` back and then replaces them, while the other shards keep working. Returns the
+    /// components that are reported as lost.
+    fn lose_shards(&mut self, stale_shards: &[u32]) -> BTreeSet<ComponentId> {
         let states: Vec<_> =
             stale_shards.iter().map(|shard| self.client.copy_state(*shard)).collect();
         self.run_random_steps(8000);
@@ -219,10 +220,12 @@ impl Simulation {
         }
         self.run_with_lost_shards(stale_shards.len());
         let plan = self.client.plan_replacement_steps();
+        let reports = self.client.plan_replacements().reports;
         self.run_with_lost_shards(stale_shards.len());
         plan.into_iter().for_each(|(shard, steps)| self.client.load_replacement(shard, steps));
         self.is_consistent = true;
         self.client.audit_state();
+        reports.into_values().flat_map(|report| report.components).collect()
     }
 
     /// Neither a call nor a monitor reports a lost component as terminated or as having failed.
@@ -233,7 +236,14 @@ impl Simulation {
         for command in monitor.into_iter().chain([create_call(root, "report", ())]) {
             let response = self.client.run_command(command);
             let is_unknown = matches!(&response, Response::Settled(Err(rejection)) if rejection.reason == Reason::ResolverDropped);
-            assert!(is_unknown, "response={response:?}");
+            // A home keeps the proof of a component that has terminated elsewhere.
+            let is_proven = may_have_proof
+                && self.moves.is_some()
+                && matches!(
+                    &response,
+                    Response::Settled(Err(Rejection { reason: Reason::Terminated { .. }, .. }))
+                );
+            assert!(is_unknown || is_proven, "response={response:?}");
         }
     }
 
@@ -302,32 +312,62 @@ fn random_programs_keep_every_guarantee_while_components_move() {
     check_move_count(move_count);
 }
 
+impl Simulation {
+    /// `is_lost` has an element for each component.
+    fn check_survivors(&mut self, is_lost: &[bool]) {
+        for index in (0..COMPONENT_COUNT).filter(|index| is_lost[*index]) {
+            self.check_lost_component(index);
+            self.observations.borrow_mut().terminated.insert(index);
+        }
+        self.check_progress();
+        let root = self.client.spawn_service(3).root;
+        assert_eq!(self.client.call_method::<u64>(root, "add", 2), 2);
+
+        let mut is_lost = is_lost.iter();
+        self.components.retain(|_| is_lost.next() == Some(&false));
+        self.check_teardown();
+        let row_counts = self.client.audit_state().table_row_counts;
+        assert!(
+            !row_counts.contains_key("subscribers")
+                && !row_counts.contains_key("pipelined_messages")
+        );
+        self.check_no_refusals();
+    }
+}
+
+fn list_lost_shards(seed: u64) -> &'static [u32] {
+    if seed.is_multiple_of(4) { &[2, 3] } else { &[3] }
+}
+
 #[test]
 fn survivors_keep_every_guarantee_when_other_shards_are_lost_and_replaced() {
     for seed in list_seeds() {
         println!("seed={seed}");
-        let lost_shards: &[u32] = if seed % 4 == 0 { &[2, 3] } else { &[3] };
+        let lost_shards = list_lost_shards(seed);
         let is_lost = |index: usize| lost_shards.contains(&(index as u32 % SHARD_COUNT + 1));
         let mut simulation = Simulation::new(seed);
         simulation.lose_shards(lost_shards);
         simulation.run_random_steps(2000);
         simulation.finish_commands();
-        for index in (0..COMPONENT_COUNT).filter(|index| is_lost(*index)) {
-            simulation.check_lost_component(index);
-            simulation.observations.borrow_mut().terminated.insert(index);
-        }
-        simulation.check_progress();
-        let root = simulation.client.spawn_service(3).root;
-        assert_eq!(simulation.client.call_method::<u64>(root, "add", 2), 2);
-
-        let mut indexes = 0..;
-        simulation.components.retain(|_| !indexes.next().is_some_and(is_lost));
-        simulation.check_teardown();
-        let row_counts = simulation.client.audit_state().table_row_counts;
-        assert!(
-            !row_counts.contains_key("subscribers")
-                && !row_counts.contains_key("pipelined_messages")
-        );
-        simulation.check_no_refusals();
+        simulation.check_survivors(&Vec::from_iter((0..COMPONENT_COUNT).map(is_lost)));
     }
+}
+
+/// Exactly the components that the replacement reports are lost. Every other one must work.
+#[test]
+fn survivors_keep_every_guarantee_when_shards_are_lost_while_components_move() {
+    let mut move_count = 0;
+    for seed in list_seeds() {
+        println!("seed={seed}");
+        let mut simulation = Simulation::with_moves(seed);
+        let roots = simulation.components.iter().map(|component| component.root);
+        let ids = Vec::from_iter(roots.map(|root| simulation.client.identify_owner(root)));
+        let lost_components = simulation.lose_shards(list_lost_shards(seed));
+        simulation.run_random_steps(2000);
+        simulation.finish_commands();
+        simulation
+            .check_survivors(&Vec::from_iter(ids.iter().map(|id| lost_components.contains(id))));
+        move_count += count_completed_moves(&simulation.client);
+    }
+    check_move_count(move_count);
 }

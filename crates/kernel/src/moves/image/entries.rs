@@ -108,7 +108,7 @@ impl Kernel {
     ) {
         let component = exporter.component;
         match &mut entry.referent {
-            Referent::Object(_) if is_root(name) => {}
+            Referent::Object(_) if is_root(name) || exporter.export.destination == self.shard => {}
             Referent::Object(_) => self.divide_object_count(exporter, name, &mut entry),
             // The body of an interrupted spill can lack chunks.
             &mut Referent::Import(identity) if entry.reference_count == 0 => {
@@ -147,7 +147,9 @@ impl Kernel {
             self.store.delete(OwnOccurrenceKey(component, index));
         }
         self.moves.images.exports.insert(component, OwnCounts::default());
-        self.end_object_departure(component);
+        if exporter.export.destination != self.shard {
+            self.end_object_departure(component);
+        }
         self.append_row(&mut exporter.buffer, Row::EntriesEnd);
     }
 

@@ -53,9 +53,10 @@ enum Stage {
 /// The progress of an export.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Export {
+    /// The shard itself if it [discards](super::discard) the rows.
     pub destination: ShardId,
-    /// These two fields are those of the component's row.
-    pub incarnation: Incarnation,
+    /// That of the component, unless its rows are discarded.
+    pub counting_incarnation: Option<Incarnation>,
     pub(super) schemas: Rc<[SchemaOwner]>,
     key_scope: ComponentId,
     has_copied_keys: bool,
@@ -104,11 +105,30 @@ impl Kernel {
         request: &ImageRequest,
     ) {
         let component = self.get_component_id(holder);
-        let key_scope = self.get_key_scope(component);
-        let header = self.take_header(holder, request);
+        let header =
+            self.begin_export(holder, destination, request.epoch, request.keeps_previous_module);
+        self.begin_object_departure(holder, header.component.incarnation);
+        self.set_host(component, destination);
+        // Whatever this shard sends about the component from now on has to follow this page.
+        self.send_row(component, destination, Row::Header(header));
+        self.resume_export(holder);
+    }
+
+    /// `epoch` and `keeps_previous_module` are those of an [`ImageRequest`].
+    pub(super) fn begin_export(
+        &mut self,
+        holder: HolderId,
+        destination: ShardId,
+        epoch: u64,
+        keeps_previous_module: bool,
+    ) -> Box<Header> {
+        let key_scope = self.get_key_scope(self.get_component_id(holder));
+        let mut header = self.take_header(holder, epoch);
+        header.component.previous_module.take_if(|_| !keeps_previous_module);
         let export = Export {
             destination,
-            incarnation: header.component.incarnation,
+            counting_incarnation: (destination != self.shard)
+                .then_some(header.component.incarnation),
             schemas: header.component.schemas.clone(),
             key_scope,
             has_copied_keys: self.end_key_copy(key_scope, destination),
@@ -121,16 +141,12 @@ impl Kernel {
             occurrence_row_count: 0,
             subscriber_index: 0,
         };
-        self.begin_object_departure(holder, export.incarnation);
         self.store.insert(ImageExportKey(holder), export);
-        self.set_host(component, destination);
-        // Whatever this shard sends about the component from now on has to follow this page.
-        self.send_row(component, destination, Row::Header(header));
-        self.resume_export(holder);
+        header
     }
 
     /// Also ends the volatile state that a running component has.
-    fn take_header(&mut self, holder: HolderId, request: &ImageRequest) -> Box<Header> {
+    fn take_header(&mut self, holder: HolderId, epoch: u64) -> Box<Header> {
         self.close_credit_account(holder);
         self.disk_limits.remove_holder(holder);
         self.backoff.remove_caller(holder);
@@ -139,16 +155,15 @@ impl Kernel {
         self.fix_proof_kind(holder);
         let ancestry = self.store.get(TreeMemberKey(holder)).map(|member| member.ancestry.clone());
         self.remove_tree_member(holder);
-        let mut component = self.store.remove(ComponentKey(holder)).expect("it is live");
+        let component = self.store.remove(ComponentKey(holder)).expect("it is live");
         self.store.delete(LiveComponentKey(holder));
         self.release_modules(holder, component.module, component.previous_module);
-        component.previous_module.take_if(|_| !request.keeps_previous_module);
         // The home keeps its row, with which it deletes the key after the exit.
         let spawn_key = match self.get_component_id(holder).shard == self.shard {
             true => self.store.get(SpawnKeyKey(holder)).cloned(),
             false => self.store.remove(SpawnKeyKey(holder)),
         };
-        let name_origin = self.names.derive_origin(holder, request.epoch);
+        let name_origin = self.names.derive_origin(holder, epoch);
         self.remove_name_origin(holder);
         self.names.remove_holder(holder);
         Box::new(Header {
@@ -205,7 +220,10 @@ impl Kernel {
             debug_assert_eq!(self.store.find_unmoved_table(holder), None, "component={component}");
             self.moves.images.exports.remove(&holder);
             self.unload_ordering(holder);
-            self.finish_export(component);
+            match destination == self.shard {
+                true => self.finish_discard(component),
+                false => self.finish_export(component),
+            }
             self.wake_task(next_task);
         }
         TaskState::from_readiness(!is_sent && self.has_image_room(destination))

@@ -33,6 +33,7 @@ impl Kernel {
         let is_arriving =
             self.store.get(ImageImportKey(holder)).is_some_and(|row| row.source == peer);
         let is_valid = match &page.rows[..] {
+            _ if self.is_lost_image(peer, page.component) => true,
             [Row::Header(header)] => {
                 self.find_arrival_source(page.component) == Some(peer)
                     && self.store.get(ComponentKey(holder)).is_none()
@@ -52,6 +53,9 @@ impl Kernel {
 
     /// The slots of `page` have counts in this shard.
     pub(crate) fn import_page(&mut self, source: ShardId, page: Page) {
+        if self.is_lost_image(source, page.component) {
+            return self.discard_page(&page);
+        }
         let holder = self.get_holder_id(page.component);
         for row in page.rows {
             match row {

@@ -14,6 +14,7 @@
 //! | `entries` | The reference table. Divides each own object's count between the shards. |
 //! | `events` | The inbox and the dead letters. |
 //! | `dependents` | Followers, and messages that wait for promises. |
+//! | `discard` | A partial image whose other shard is lost. |
 //! | `watchers` | Watchers and timers. They come last, because the destination serves their promises at once. |
 //!
 //! An account moves from shard 1 to 3. Its root record names a statement, to which a session of shard 1 has a
@@ -25,6 +26,7 @@
 //! 3. The session releases the statement, so shard 1 sends a decrement. That follows the entry in the channel.
 
 mod dependents;
+mod discard;
 mod entries;
 mod events;
 mod export;

@@ -190,7 +190,12 @@ impl Kernel {
             let empty = PageBuffer::new(buffer.page.component, buffer.destination);
             let PageBuffer { destination, page, byte_count } = std::mem::replace(buffer, empty);
             self.store.count_copy(byte_count as usize);
-            self.send_image_item(destination, &Item::Image(Box::new(page)), byte_count);
+            match destination == self.shard {
+                true => self.discard_page(&page),
+                false => {
+                    self.send_image_item(destination, &Item::Image(Box::new(page)), byte_count)
+                }
+            }
         }
     }
 

@@ -45,7 +45,8 @@ impl Kernel {
         let WatcherKey(component, name) = key;
         let (mut calls, mut outcomes) = (Vec::new(), Vec::new());
         for &subscription @ Subscription { promise, .. } in &watcher.subscriptions {
-            if watcher.unsettled_count == 0 {
+            // A partial image can lack the outcomes of its last watcher.
+            if watcher.unsettled_count == 0 && exporter.export.destination != self.shard {
                 let outcome = self.copy_outcome(promise);
                 self.retain_identities(iter_outcome_slots(&outcome));
                 let origin = self.store.get_promise(promise).find_origin(promise);

@@ -71,6 +71,8 @@ pub enum TreeChange {
     Joined,
     /// Like `Introduce`, for a component that has a route.
     IntroduceWithRoute(Route),
+    /// Returns a `Release` that may have overtaken the receiver's `Register`, so that it is sent again behind that.
+    RepeatRelease,
 }
 
 impl TreeChange {
@@ -249,7 +251,13 @@ impl Kernel {
             TreeChange::Leave { parent } => {
                 self.send_tree_change(parent, component, TreeChange::Release { child: peer })
             }
+            TreeChange::Release { child } if child != peer && self.is_registering(child) => {
+                self.send_tree_change(child, component, TreeChange::RepeatRelease)
+            }
             TreeChange::Release { child } => self.release_child(component, child),
+            TreeChange::RepeatRelease => {
+                self.send_tree_change(peer, component, TreeChange::Release { child: self.shard })
+            }
             TreeChange::Dissolve => self.dissolve_reference_tree(component),
             TreeChange::Register => match self.obtain_node(component) {
                 Some(node) => {
@@ -283,6 +291,7 @@ impl Kernel {
             }
             TreeChange::Register | TreeChange::Join => home == self.shard,
             TreeChange::Joined => home == peer,
+            TreeChange::RepeatRelease => true,
             TreeChange::Leave { parent } => parent != peer,
             TreeChange::Release { child } => child != self.shard,
         };

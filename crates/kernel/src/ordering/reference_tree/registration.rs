@@ -89,6 +89,11 @@ impl Kernel {
         self.find_registration().is_some_and(|row| row.unstarted_peers.contains(&peer))
     }
 
+    /// Whether `peer` may still send a `Register`.
+    pub(super) fn is_registering(&mut self, peer: ShardId) -> bool {
+        self.find_registration().is_some_and(|row| row.unfinished_peers.contains(&peer))
+    }
+
     /// The shards that may be able to send to `component` although they are not in its tree.
     pub(in crate::ordering) fn list_unregistered_shards(
         &mut self,
