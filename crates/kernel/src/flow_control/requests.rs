@@ -182,6 +182,7 @@ impl Kernel {
                 ))
                 .map_or(0, |(byte_count, _)| byte_count);
         }
+        state.byte_count += self.moves.held_queues.get_backlog(message.sender, target).byte_count;
         let downstream = (self.downstream.iter_refusals(message.trace.entry_point, now))
             .filter(|refusal| sheds_load || refusal.overload.cause != Cause::TargetQueue)
             .max_by_key(|refusal| refusal.duration);

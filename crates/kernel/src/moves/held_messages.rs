@@ -11,6 +11,7 @@ use vatwork_types::ComponentId;
 use super::MOVE_TASK;
 use crate::{
     Kernel,
+    channels::flows::get_message_bytes,
     identity::{Message, Sender},
     ordering::locations::Location,
     quota::get_message_charge,
@@ -27,19 +28,53 @@ const IMMEDIATE_MESSAGE_COUNT: usize = 64;
 /// A message that would join a released queue first sends this many, so that the queue ends under any load.
 const RELEASED_COUNT_PER_SEND: usize = 2;
 
+/// It counts against its sender's credit or admission, as a flow queue does.
+#[derive(Clone, Copy, Default)]
+pub struct HeldBacklog {
+    pub length: u64,
+    pub byte_count: u64,
+}
+
 #[derive(Default)]
-pub(super) struct HeldQueues {
+pub struct HeldQueues {
     /// No queue is empty.
     queues: BTreeMap<ComponentId, QueueBounds>,
     /// Includes each element of `queues` whose route is not held.
     released: BTreeSet<ComponentId>,
-    /// No count is 0.
-    sender_counts: FxHashMap<Sender, u64>,
+    /// Each sender's part of each queue. No map or backlog is empty.
+    backlogs: FxHashMap<Sender, BTreeMap<ComponentId, HeldBacklog>>,
 }
 
 impl HeldQueues {
     pub fn has_queue(&self, component: ComponentId) -> bool {
         self.queues.contains_key(&component)
+    }
+
+    pub fn get_backlog(&self, sender: Sender, component: ComponentId) -> HeldBacklog {
+        self.backlogs
+            .get(&sender)
+            .and_then(|backlogs| backlogs.get(&component))
+            .copied()
+            .unwrap_or_default()
+    }
+
+    fn add_to_backlog(&mut self, component: ComponentId, message: &Message) {
+        let backlog =
+            self.backlogs.entry(message.sender).or_default().entry(component).or_default();
+        backlog.length += 1;
+        backlog.byte_count += get_message_bytes(message);
+    }
+
+    /// Returns whether `message` was the last one of its sender.
+    fn remove_from_backlog(&mut self, component: ComponentId, message: &Message) -> bool {
+        let backlogs = self.backlogs.get_mut(&message.sender).expect("held message is counted");
+        let backlog = backlogs.get_mut(&component).expect("held message is counted");
+        backlog.length -= 1;
+        backlog.byte_count -= get_message_bytes(message);
+        if backlog.length == 0 {
+            backlogs.remove(&component);
+        }
+        backlogs.is_empty() && self.backlogs.remove(&message.sender).is_some()
     }
 }
 
@@ -50,9 +85,10 @@ impl Kernel {
             for (HeldMessageKey(component, index), message) in
                 self.store.scan_page(&mut range, usize::MAX)
             {
-                let HeldQueues { queues, released, sender_counts } = &mut self.moves.held_queues;
+                self.moves.held_queues.add_to_backlog(component, &message);
+                let HeldQueues { queues, released, .. } = &mut self.moves.held_queues;
                 queues.entry(component).or_insert(index..index).end = index + 1;
-                *sender_counts.entry(message.sender).or_default() += 1;
+
                 if released.insert(component) {
                     self.wake_task(MOVE_TASK);
                 }
@@ -74,7 +110,7 @@ impl Kernel {
 
     /// Whether any message of `sender` is held. The end of that resumes its sweep.
     pub(crate) fn has_held_messages(&self, sender: Sender) -> bool {
-        self.moves.held_queues.sender_counts.contains_key(&sender)
+        self.moves.held_queues.backlogs.contains_key(&sender)
     }
 
     /// Returns `message`, whose target belongs to `component`, unless it has to wait.
@@ -91,9 +127,9 @@ impl Kernel {
         }
         self.report_message_location(&mut message, Location::HeldIn(self.shard));
         self.add_charge(get_message_charge(&message));
-        let HeldQueues { queues, sender_counts, .. } = &mut self.moves.held_queues;
-        *sender_counts.entry(message.sender).or_default() += 1;
-        let index = push_index(queues.entry(component).or_default());
+        self.moves.held_queues.add_to_backlog(component, &message);
+        self.check_held_credit(&message);
+        let index = push_index(self.moves.held_queues.queues.entry(component).or_default());
         self.store.insert(HeldMessageKey(component, index), message);
         None
     }
@@ -137,24 +173,15 @@ impl Kernel {
                 self.store.remove(HeldMessageKey(component, index)).expect("held queue is dense");
             self.remove_charge(get_message_charge(&message));
             self.store.count_copy(message.arguments.estimate_size());
-            self.remove_held_sender(message.sender);
+            if self.moves.held_queues.remove_from_backlog(component, &message) {
+                self.resume_waiting_sweep(message.sender.to_holder(self.shard));
+            }
             self.send_to_shard(self.get_location(component), message);
             if is_last {
                 self.end_release(component);
             }
         }
         self.moves.held_queues.has_queue(component)
-    }
-
-    fn remove_held_sender(&mut self, sender: Sender) {
-        let counts = &mut self.moves.held_queues.sender_counts;
-        match counts.get_mut(&sender).expect("held message is counted") {
-            1 => {
-                counts.remove(&sender);
-                self.resume_waiting_sweep(sender.to_holder(self.shard));
-            }
-            count => *count -= 1,
-        }
     }
 
     /// No message for `component` is held. Its host resumes it only now, so that its timers follow them all.

@@ -44,13 +44,13 @@ mod routes;
 use std::collections::BTreeMap;
 
 pub use arrivals::Arrival;
+pub use held_messages::HeldQueues;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use vatwork_types::{ComponentId, ShardId};
 
 use self::{
     departures::{AttemptId, Departure},
-    held_messages::HeldQueues,
     image::{ImageOffer, ImageRequest},
     policy::MoveHint,
     routes::HoldAnswer,
@@ -107,7 +107,7 @@ pub struct Moves {
     /// The components that an earlier leader has stopped.
     interrupted: Vec<ComponentId>,
 
-    held_queues: HeldQueues,
+    pub held_queues: HeldQueues,
     images: image::Images,
     /// The components that begin no delivery.
     stopped: FxHashSet<HolderId>,

@@ -24,6 +24,7 @@ use super::flows::{Destination, ITEM_BYTES, get_message_bytes, get_result_bytes}
 use crate::{
     Kernel,
     identity::{HolderId, Identity, Message, PromiseId, Sender},
+    moves::HeldQueues,
     scheduler::{Scheduler, Task, TaskKind, TaskState, WorkClass},
     storage::{
         Store,
@@ -108,13 +109,22 @@ struct Meter<'a> {
     sender: Sender,
     store: &'a mut Store,
     scheduler: &'a Scheduler,
+    held_queues: &'a HeldQueues,
     wait_chains: &'a WaitChains,
 }
 
 impl Meter<'_> {
+    /// Includes the messages that wait for the move of a lane's component.
+    fn measure_queue(&mut self, sink: Sink, message_bytes: u64) -> QueueSize {
+        let size = self.measure_unheld_queue(sink, message_bytes);
+        let Sink::Lane(target, _) = sink else { return size };
+        let held = self.held_queues.get_backlog(self.sender, target);
+        size + QueueSize::new(held.length, held.byte_count)
+    }
+
     /// No row has the size of a lane or of a promise's queue, so each message is assumed to have
     /// `message_bytes`, as far as the sender's charge in this shard allows.
-    fn measure_queue(&mut self, sink: Sink, message_bytes: u64) -> QueueSize {
+    fn measure_unheld_queue(&mut self, sink: Sink, message_bytes: u64) -> QueueSize {
         match sink {
             Sink::Lane(target, lane) if self.store.routes.get_host(target) == self.shard => {
                 let target = HolderId::from_component(self.shard, target);
@@ -237,7 +247,8 @@ impl Kernel {
     fn create_meter(&mut self, sender: Sender) -> Meter<'_> {
         let (store, scheduler) = (&mut self.store, &self.scheduler);
         let wait_chains = &self.channels.credits.wait_chains;
-        Meter { shard: self.shard, sender, store, scheduler, wait_chains }
+        let held_queues = &self.moves.held_queues;
+        Meter { shard: self.shard, sender, store, scheduler, held_queues, wait_chains }
     }
 
     fn find_account(&mut self, component: HolderId) -> Option<(&mut Account, Meter<'_>)> {
@@ -245,7 +256,8 @@ impl Kernel {
         let account = accounts.get_mut(&component)?;
         let (store, scheduler) = (&mut self.store, &self.scheduler);
         let (shard, sender) = (self.shard, Sender::new(self.shard, component));
-        Some((account, Meter { shard, sender, store, scheduler, wait_chains }))
+        let held_queues = &self.moves.held_queues;
+        Some((account, Meter { shard, sender, store, scheduler, held_queues, wait_chains }))
     }
 
     /// A session gets no account: admission refuses its calls instead.
@@ -315,6 +327,13 @@ impl Kernel {
         }
         if message.forward_count > 0 {
             self.report_queue_size(sender, Sink::Forwarded, size);
+        }
+    }
+
+    /// `message` waits for the move of its target.
+    pub(crate) fn check_held_credit(&mut self, message: &Message) {
+        if let Some(sink) = find_lane_sink(message, message.target) {
+            self.check_message_credit(sink, message);
         }
     }
 

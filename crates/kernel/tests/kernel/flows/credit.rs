@@ -133,6 +133,17 @@ fn stream_to_an_unreachable_shard_stalls_alone_until_that_is_reachable() {
 }
 
 #[test]
+fn stream_to_a_moving_component_stalls_alone_until_that_has_arrived() {
+    let mut client = Client::new(3);
+    let service = client.spawn_service(2);
+    let request_id = client.begin_stalled_move(service.admin);
+    check_stream_stalls(&mut client, service.root);
+    client.broken_links.clear();
+    client.wait_for_move(request_id).unwrap();
+    check_stream_resumes(&mut client, service);
+}
+
+#[test]
 fn stalled_stream_stays_bounded_and_resumes_across_failovers_and_lost_frames() {
     let mut client = Client::new(2);
     let service = spawn_suspended_service(&mut client, 2);

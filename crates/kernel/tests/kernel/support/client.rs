@@ -210,6 +210,18 @@ impl Client {
         self.submit_command(create_call(admin, MOVE, arguments))
     }
 
+    /// Moves a component from shard 2 to 3, and breaks that link before the image has passed. Shard 1 then holds its
+    /// messages. Returns the request's ID.
+    pub fn begin_stalled_move(&mut self, admin: Slot) -> u64 {
+        const ROUTES_TAG: u8 = 70;
+        let request_id = self.submit_move(admin, 3, 5000);
+        self.run_until(|cluster| {
+            cluster.shards[&1].state.rows.borrow().keys().any(|key| key[0] == ROUTES_TAG)
+        });
+        self.broken_links.insert((2, 3));
+        request_id
+    }
+
     pub fn wait_for_move(&mut self, request_id: u64) -> Result<MoveReport, ServiceError> {
         match self.wait_for_response(request_id) {
             Response::Settled(Ok(report)) => Ok(from_value(&report)),

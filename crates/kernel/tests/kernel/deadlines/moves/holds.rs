@@ -99,3 +99,27 @@ fn move_aborts_when_another_one_holds_a_message_that_a_promise_has_forwarded() {
     scenario.client.wait_for_move(escrow_move_id).unwrap();
     assert_eq!(scenario.read_labels(), [0]);
 }
+
+#[test]
+fn held_calls_of_a_session_are_refused_beyond_its_queue_budget() {
+    let mut client =
+        Client::with_config(3, KernelConfig { queue_budget_bytes: 20_000, ..Default::default() });
+    let counter = client.spawn_service(2);
+    client.begin_stalled_move(counter.admin);
+    let request_ids = Vec::from_iter((0..1000).map(|_| {
+        client.run_round();
+        client.submit_unordered_command(create_call(counter.root, "add", 1))
+    }));
+    client.run_round();
+    client.broken_links.clear();
+    let is_settled = |id: &&u64| matches!(client.wait_for_response(**id), Response::Settled(Ok(_)));
+    let settled_count = request_ids.iter().filter(is_settled).count() as u64;
+    assert!((100..200).contains(&settled_count), "settled_count={settled_count}");
+    let is_overload = |id: &u64| {
+        matches!(
+            client.find_final_response(*id),
+            Some(Response::Refused(RequestError::Overloaded { .. }))
+        )
+    };
+    assert!(request_ids.iter().any(is_overload));
+}
