@@ -79,6 +79,20 @@ one's last traps, which halts exactly the rollout that fixes them. One read afte
 A check lists every component. One after each batch would read 375 × 6,000 summaries for 6,000 components, so the next check waits four
 times as long as the quickest one took.
 
+## At 80 shards
+
+Five local nodes with 80 shards of one replica, 300 accounts among 6,001 components, 190 calls/s with Zipf keys, and default options. One run each, on a loaded machine.
+
+| Case | Result |
+|---|---|
+| A version that always fails, with `--rollback-on-halt` | Halted after 8 deliveries to 3 canaries, and restored them: 4.3 s |
+| A version that is 38 times slower, likewise | Halted after 2 deliveries: 2.0 s |
+| A version that adds a stored variant | Refused with nothing upgraded: 1.7 s |
+| A good version with 9% errors | Completed in 64 s, of which 60 s are soaks |
+| The same without soaks or traffic, and its rollback | 2.1 s and 1.5 s |
+| A version that miscalculates one amount in 10, with `--shadow --soak 5s` | 53 of 582 samples differed |
+| The control group's leader is killed with 16 shards, after the first stage | The second stage was upgraded 6 s later, and then every other reachable target, 237 in all. The last 63 followed the node's return |
+
 ## Measurements of the command as the driver (0.1)
 
 Release build, three local nodes, idle counters, one canary, no soak. Other work kept the 32 cores at a load average of 95-125, so these

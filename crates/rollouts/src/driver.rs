@@ -16,7 +16,7 @@ use vatwork_types::{
     request::RequestError,
     rollout::{
         Acceptance, DriverStep, MAX_BATCH_SIZE, MethodComparison, Observation, Rollout,
-        RolloutRequest, RolloutState, TargetOutcome, TargetStatus, Verdict, truncate_text,
+        RolloutProgress, RolloutRequest, RolloutState, TargetOutcome, TargetStatus, Verdict, truncate_text,
     },
 };
 
@@ -84,9 +84,10 @@ struct Driver {
 
 impl Driver {
     async fn run_step(&mut self) -> Result<()> {
-        if self.target_revision != self.rollout.progress.target_revision {
+        let RolloutProgress { target_revision, target_count, .. } = self.rollout.progress;
+        if self.target_revision != target_revision || self.targets.len() < target_count as usize {
             self.targets = self.shards.operator.list_rollout_targets(self.rollout.id).await?;
-            self.target_revision = self.rollout.progress.target_revision;
+            self.target_revision = target_revision;
         }
         match self.rollout.state {
             RolloutState::Planning => {

@@ -308,3 +308,23 @@ fn forced_recovery_interrupts_a_rollout_until_it_is_resumed() {
     let resumed = fixture.send_command(rollout.revision, RolloutCommand::Resume { force: false });
     assert_eq!(resumed.unwrap().state, RolloutState::Running);
 }
+
+#[test]
+fn release_by_a_tag_alone_is_refused_until_the_canaries_of_a_halted_one_are_rolled_back() {
+    let create_tag_plan = |wasm: &str| RolloutPlan {
+        module: Some(hash_module(wasm.as_bytes())),
+        tag: Some("stable".into()),
+        ..RolloutPlan::default()
+    };
+    let mut fixture = start_rollout(create_tag_plan("new"));
+    fixture.record_outcomes(0, vec![Upgraded]).unwrap();
+    fixture.send_step(DriverStep::Halt { reason: "traps".into() }).unwrap();
+    fixture.execute_request(ControlRequest::PutModule { wasm: "fixed".into() });
+    let refusal = fixture.start_plan("fix", create_tag_plan("fixed")).unwrap_err();
+    assert!(refusal.contains("vatwork rollout rollback 1"), "{refusal}");
+
+    let rollback = RolloutPlan { rollback_of: Some(ROLLOUT), ..RolloutPlan::default() };
+    fixture.start_plan("rollback", rollback).unwrap();
+    let refusal = fixture.start_plan("fix", create_tag_plan("fixed")).unwrap_err();
+    assert!(refusal.contains("rollout=2 is active"), "{refusal}");
+}

@@ -18,6 +18,7 @@ use crate::{
 
 const MIN_HASH_PREFIX_LENGTH: usize = 8;
 const MAX_LABEL_COUNT: usize = 64;
+const MAX_EXAMINED_ROLLOUT_COUNT: usize = 1024;
 const MAX_STAGE_COUNT: usize = 16;
 /// Bounds the work of the leader's node. It refuses no rollback.
 const MAX_ACTIVE_ROLLOUT_COUNT: usize = 32;
@@ -139,6 +140,7 @@ impl Controller {
             if let Some(tag) = &plan.tag {
                 let tagged_module = self.get_tagged_module(tag)?;
                 if plan.from.is_empty() && plan.labels.is_empty() {
+                    self.check_stranded_canaries(tag, module)?;
                     plan.from = tagged_module.to_string();
                 }
             }
@@ -167,6 +169,26 @@ impl Controller {
             None => {
                 Err(RequestError::PermissionDenied { message: format!("token={token} is revoked") })
             }
+        }
+    }
+
+    /// A release that selects by `tag` alone would miss the canaries of an earlier one, which run another module.
+    fn check_stranded_canaries(&self, tag: &str, module: ModuleHash) -> Result<(), RequestError> {
+        let ids = (1..=Table::LastRollout.get_row(&self.state, &[]).unwrap_or(0)).rev();
+        let mut rollouts = ids.take(MAX_EXAMINED_ROLLOUT_COUNT).filter_map(|id| self.get_rollout(RolloutId(id)).ok());
+        let latest = rollouts.find(|Rollout { plan, progress, .. }| {
+            plan.tag.as_deref() == Some(tag) && !plan.is_rollback() && progress.upgraded_count > 0
+        });
+        match latest {
+            Some(Rollout { id, plan, progress, tag_move: None, rollback: None, .. }) if plan.module != Some(module) => {
+                let message = format!(
+                    "rollout={id} has upgraded component_count={} without moving tag={tag:?}, so the tag does not select \
+                     those; run `vatwork rollout rollback {id}` first, or select by --label",
+                    progress.upgraded_count
+                );
+                Err(RequestError::Conflict { message })
+            }
+            _ => Ok(()),
         }
     }
 
