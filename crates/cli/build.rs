@@ -7,8 +7,18 @@ use std::{
 };
 
 /// The SDK, the testkit, and the workspace crates that they depend on.
-const CRATE_DIRECTORIES: [&str; 9] =
-    ["abi", "engine", "kernel", "layouts", "sdk", "sdk-macros", "storage", "testkit", "types"];
+const CRATE_DIRECTORIES: [&str; 10] = [
+    "abi",
+    "engine",
+    "kernel",
+    "layouts",
+    "placement",
+    "sdk",
+    "sdk-macros",
+    "storage",
+    "testkit",
+    "types",
+];
 
 fn main() -> io::Result<()> {
     let workspace = fs::canonicalize("../..")?;

@@ -16,7 +16,8 @@ use vatwork_types::{
     request::RequestError,
     rollout::{
         Acceptance, DriverStep, MAX_BATCH_SIZE, MethodComparison, Observation, Rollout,
-        RolloutProgress, RolloutRequest, RolloutState, TargetOutcome, TargetStatus, Verdict, truncate_text,
+        RolloutProgress, RolloutRequest, RolloutState, TargetOutcome, TargetStatus, Verdict,
+        truncate_text,
     },
 };
 

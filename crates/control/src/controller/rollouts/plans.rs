@@ -175,12 +175,16 @@ impl Controller {
     /// A release that selects by `tag` alone would miss the canaries of an earlier one, which run another module.
     fn check_stranded_canaries(&self, tag: &str, module: ModuleHash) -> Result<(), RequestError> {
         let ids = (1..=Table::LastRollout.get_row(&self.state, &[]).unwrap_or(0)).rev();
-        let mut rollouts = ids.take(MAX_EXAMINED_ROLLOUT_COUNT).filter_map(|id| self.get_rollout(RolloutId(id)).ok());
+        let mut rollouts = ids
+            .take(MAX_EXAMINED_ROLLOUT_COUNT)
+            .filter_map(|id| self.get_rollout(RolloutId(id)).ok());
         let latest = rollouts.find(|Rollout { plan, progress, .. }| {
             plan.tag.as_deref() == Some(tag) && !plan.is_rollback() && progress.upgraded_count > 0
         });
         match latest {
-            Some(Rollout { id, plan, progress, tag_move: None, rollback: None, .. }) if plan.module != Some(module) => {
+            Some(Rollout { id, plan, progress, tag_move: None, rollback: None, .. })
+                if plan.module != Some(module) =>
+            {
                 let message = format!(
                     "rollout={id} has upgraded component_count={} without moving tag={tag:?}, so the tag does not select \
                      those; run `vatwork rollout rollback {id}` first, or select by --label",
