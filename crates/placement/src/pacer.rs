@@ -1,20 +1,19 @@
 //! Limits the rate and the duration of one shard's moves.
 //!
-//! A move occupies a *slot*, which then rests for a multiple of the move's duration. So moves slow down with the
+//! A move occupies a *slot*, which then rests for as long as the move took. So moves slow down with the
 //! cluster. A long queue gets more slots, whose moves share commits.
 
 use std::time::Duration;
 
 use vatwork_types::{ComponentId, MonotonicTime};
 
-const REST_FACTOR: u32 = 2;
 const MAX_REST: Duration = Duration::from_secs(5);
 /// A move is aborted after twice the duration of the previous one, within these bounds. With a constant timeout, a slow
 /// cluster would pause its components again and again, and move none.
 const MIN_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SLOT_COUNT: usize = 4;
-const QUEUE_LENGTH_PER_SLOT: usize = 32;
+const QUEUE_LENGTH_PER_SLOT: usize = 16;
 
 #[derive(Clone, Copy, Default)]
 struct Slot {
@@ -64,7 +63,7 @@ impl Pacer {
     pub fn record_end(&mut self, now: MonotonicTime, component: ComponentId) {
         if let Some(slot) = self.slots.iter_mut().find(|slot| slot.component == Some(component)) {
             self.last_duration = now.duration_since(slot.time);
-            let rest = MAX_REST.min(REST_FACTOR * self.last_duration);
+            let rest = MAX_REST.min(self.last_duration);
             *slot = Slot { component: None, time: now + rest };
         }
     }
@@ -94,13 +93,13 @@ mod tests {
         let mut pacer = Pacer::default();
         pacer.record_start(MonotonicTime(100), COMPONENT, 1);
         assert_eq!(
-            [32, 33].map(|length| pacer.find_start_time(length)),
+            [16, 17].map(|length| pacer.find_start_time(length)),
             [None, Some(MonotonicTime(0))]
         );
         pacer.record_end(MonotonicTime(110), COMPONENT);
         assert_eq!(
             [0, 1].map(|length| pacer.find_start_time(length)),
-            [None, Some(MonotonicTime(130))]
+            [None, Some(MonotonicTime(120))]
         );
     }
 }

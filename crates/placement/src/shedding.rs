@@ -16,6 +16,9 @@ const OVERLOAD_PERCENT: f32 = 70.0;
 const RELIEVED_PERCENT: f32 = 60.0;
 /// Groups leave only for a shard with less than this share of the load, so that fluctuations move none.
 const MAX_LOAD_RATIO: f32 = 0.6;
+/// Groups take at most this share of the difference between two loads. It is above a half, because what stays may be
+/// the smaller part. The difference still shrinks by half.
+const MAX_SHED_SHARE: f32 = 0.75;
 /// A group stays if more than this share of its messages would become remote.
 const MAX_CUT_SHARE: f32 = 0.125;
 
@@ -35,8 +38,8 @@ pub fn select_members(
     mut can_leave: impl FnMut(&Member) -> bool,
 ) -> Vec<&Member> {
     let room_percent = MAX_ACCEPTING_PERCENT - destination_percent;
-    let even_percent = (source_percent - destination_percent) / 2.0;
-    let selected = select_groups(members, even_percent.min(room_percent), &mut can_leave);
+    let selected =
+        select_groups(members, source_percent - destination_percent, room_percent, &mut can_leave);
     if !selected.is_empty() || source_percent <= OVERLOAD_PERCENT {
         return selected;
     }
@@ -57,22 +60,29 @@ pub fn select_members(
     members
 }
 
-/// Takes the busiest groups that fit in `max_percent` together, or none if they are too small to matter.
+/// Takes the busiest groups that even out `difference_percent`, or none if they are too small to matter.
 fn select_groups(
     members: &[Member],
-    max_percent: f32,
+    difference_percent: f32,
+    room_percent: f32,
     mut can_leave: impl FnMut(&Member) -> bool,
 ) -> Vec<&Member> {
+    let even_percent = room_percent.min(difference_percent / 2.0);
     let groups = collect_groups(members).into_values();
     let mut groups = Vec::from_iter(groups.map(|members| (sum_load(&members), members)));
     groups.sort_by(|left, right| right.0.total_cmp(&left.0));
     let (mut selected, mut shed_percent) = (Vec::new(), 0.0);
     for (load_percent, mut members) in groups {
-        if shed_percent + load_percent > max_percent {
+        // A hub that cannot move may carry most of its group's load.
+        let large_members =
+            members.iter().filter(|member| member.load_percent > load_percent / 8.0);
+        let staying_members =
+            Vec::from_iter(large_members.copied().filter(|member| !can_leave(member)));
+        let total_percent = shed_percent + load_percent - sum_load(&staying_members);
+        if total_percent > room_percent.min(MAX_SHED_SHARE * difference_percent) {
             continue;
         }
-        let message_rate = sum_rate(&members);
-        let mut cut_rate = 0.0;
+        let (message_rate, mut cut_rate) = (sum_rate(&members), 0.0);
         members.retain(|member| {
             let is_leaving = can_leave(member);
             // The messages of a member that stays become remote at both ends.
@@ -84,9 +94,9 @@ fn select_groups(
             shed_percent += sum_load(&members);
             selected.append(&mut members);
         }
-        if shed_percent >= 0.75 * max_percent {
+        if shed_percent >= 0.75 * even_percent {
             break;
         }
     }
-    if shed_percent < 0.25 * max_percent { Vec::new() } else { selected }
+    if shed_percent < 0.25 * even_percent { Vec::new() } else { selected }
 }

@@ -20,6 +20,8 @@ pub struct Component {
     /// Each of its moves is aborted.
     pub fails_to_move: bool,
     pub attempt_count: u32,
+    /// What a client's call costs beyond [`Cluster::delivery_us`].
+    pub extra_delivery_us: f32,
     cpu_percent: f32,
     second_cpu_us: f32,
 }
@@ -167,7 +169,8 @@ impl Cluster {
     fn run_operation(&mut self, operation: &Operation) {
         let peer = if self.has_fixed_sessions { Peer::FixedSession } else { Peer::OtherSession };
         self.record_contact(operation.target, peer, true);
-        self.components[operation.target].second_cpu_us += self.delivery_us;
+        let target = &mut self.components[operation.target];
+        target.second_cpu_us += self.delivery_us + target.extra_delivery_us;
         let mut local_count = 0;
         for &(sender, receiver) in &operation.messages {
             let [source, destination] =

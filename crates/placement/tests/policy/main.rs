@@ -114,6 +114,21 @@ fn added_shards_get_whole_markets() {
 }
 
 #[test]
+fn market_leaves_the_shard_of_a_hub_that_cannot_move_and_has_once_talked_to_it() {
+    let traffic = Settlement::new(1);
+    let setup = Graph::new(Shape::Star, traffic.count_components(), 0.0, 1000);
+    let mut cluster = create_cluster(SEEDS[0], 1, &traffic);
+    (cluster.components[0].is_pinned, cluster.components[0].extra_delivery_us) = (true, 1000.0);
+    cluster.run_traffic(&setup, 5);
+    cluster.delivery_us = 150.0;
+    cluster.add_shards(3);
+    cluster.run_traffic(&traffic, 150);
+    let figures = cluster.run_traffic(&traffic, 10);
+    assert!(cluster.count_components()[0] < 10, "loads={:?}", cluster.load_percents);
+    assert!(figures.get_local_operation_share() > 0.99 && figures.move_count <= 2, "{figures:?}");
+}
+
+#[test]
 fn components_that_only_clients_call_are_spread_unless_their_sessions_would_stay_behind() {
     let traffic = Graph::new(Shape::Singles, 200, 0.5, 2000);
     let shard_counts = [false, true].map(|has_fixed_sessions| {
