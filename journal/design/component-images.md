@@ -1,0 +1,86 @@
+# Moving a component's rows
+
+[Moves](moves.md) has the protocol that stops a component and holds its messages. This entry is about its rows, the *image*.
+
+## Problem
+
+A component's rows are in 30 tables, and they share counts with rows that stay: a session's reference to one of its objects, the record of a promise that it
+watches, a body that it has in common with a neighbour. Its size ranges from ten rows to tens of millions. Up to 1 MiB the pause should be below 50 ms, and
+at no size may a step block the two shards. Names must never repeat, although they contain the epoch of a shard.
+
+## One item, or pages
+
+| Option | Verdict |
+|---|---|
+| One item up to 1 MiB, and pages above it | Two mechanisms, of which tests would rarely reach the second. 1 MiB of small records is a step of 5 to 20 ms, against a budget of 0.2 ms. |
+| Stage opaque pages, and import them at once | Simplest for the recount and for replacement. But the last step is unbounded: 0.2 s for 800,000 elements, and seconds for a million imports. |
+| Copy the plain rows before the commit point, and the linked ones in one step | Can abort at any time. A hub has mostly linked rows, so it would have to be refused, and its shard could never be drained. |
+| **Always pages, each applied as it arrives** | Chosen. A small image is two pages in one segment, so it costs no further commit. The price is that everything must cope with a component in two shards. |
+
+That price was underestimated. Three queries panicked on a row whose component had left, a destination answered from half a history, and replacement needed
+a mode that discards a partial image.
+
+A page is an ordinary channel item, so introductions, indirect counts and the transfer of bodies needed no change. It must not wait in a flow queue, because the
+decrement of an object has to follow its entry. Pages therefore have a channel window of their own, 512 KiB, and the task waits for room.
+
+`define_tables!` demands a move class. A table of the class `Verbatim` moves with no code, and a debug build fails if a table of a moving class keeps a row.
+
+## The counts of own objects
+
+An entry has one count, which sums the occurrences in the component's records and the references of the rest of the shard. A move has to divide it.
+
+| Option | Verdict |
+|---|---|
+| Store both parts in the entry | Old rows lack them, so the division is needed anyway, and every commit pays. |
+| Leave the sum in the entry, and send a decrement for each release that finds no row | Needs no scan. But `exported_count` would be unknown, and with it the check of false decrements and the recount. |
+| Decrement the entry as each record leaves | A random read and a write for each slot, and entries hold records themselves. |
+| **Read all records first, and store the names that they contain** | Chosen. Blind writes, which a small image never encodes. The elements are read twice only if there is an object besides the root. The sums take about 50 bytes of memory for each object. |
+
+Objects then change sides in the order of their keys, and `residences` has the cursor. So counting reads no route, and is right at each instant of a transfer.
+
+**Abandoned objects** have no count in their host, and ordinary counts elsewhere. Merging the destination's rows of them could take a million deletions between two entries. They
+now stay as they are: uncounted only in the shard where their incarnation ended. The first version missed that a host can create such a reference from nothing, out of a name in a
+record or the target of a message. The random tests found that at once, and such a row now has its own shard as its parent.
+
+## What keeps running in the source
+
+Promises settle while the pages leave. Unsubscribing everything first would be one more pass, or one unbounded step.
+
+- A **watcher** is simply not notified. The destination subscribes it again. Watchers leave last, so that the inbox and the entries are there when they are served.
+- A **follower** or a **pipelined message** is diverted into a page of its own. Served in the source, it overtook the messages that had left already.
+- A promise's queue is dense and shared. A tombstone would have been a new kind of row for the recount and for replacement, so the other senders' messages are rotated instead.
+  That is one step for the whole queue, and happens only if another sender's message is at its head.
+- **Garbage** entries leave with the count 0, and the destination frees them after the last page. Only the garbage queue describes the elements of a freed collection, so a move waits for those.
+- The resolver of a **retried call** waits for its attempt, which only its watcher shows. It leaves during the first scan, with that location. Reporting the destination and correcting
+  that later would let a timer pass a decided result in between.
+
+## Names and generations
+
+A moved component's epochs are its host's plus an offset. The offset comes from the epoch in which the destination accepted the offer, and not from that of the import: two leaders can both
+import the first page, and would issue the same names. The component also keeps its own generation, in its names too. With the host's, it could repeat a name that a forced recovery of an earlier host had lost.
+
+## Modules and keys
+
+Both are copied while the component runs, in rounds of an offer and its answer, which pace them without any state that an abort would have to clean up.
+
+Modules come from the source, so a move needs no control group. The destination only *retains* them, as it does those of exits. A durable reservation would need a cancellation on every path of an abort.
+If 32 other modules are retained between the offer and the first page, the registry supplies the module.
+
+A busy component has a day's idempotency keys, each with an alarm. No row counts them by component, and counting would add a write to each keyed call. Copied beforehand, they need no estimate and add nothing
+to the pause. New keys are forwarded as they are stored. The source deletes its copy afterwards, and refuses the component's return until then. The copies of an aborted move expire.
+
+## Measurements
+
+MEASUREMENTS
+
+## Tests
+
+`tests/kernel/images/` crashes either leader, changes references or settles a promise in each round of a move. Each of these omissions fails it: the offset of epochs, the merge of the destination's counts,
+the rule for abandoned objects, the diversion, the suppressed notification, the forwarding of new keys, the wait for garbage, the refusal of queries, and each of the three cache resets.
+The diversion and the key filter passed at first, because 200 messages left in one step, and because the returning keys were in the old filter.
+
+## Left open
+
+- A row of `residences`, about 20 bytes, stays for ever in the home of a moved component, in its last host, and in each host where it was upgraded.
+- Once a shard has such a row, the first counted object of each further owner costs it one read.
+- The bytes of the inbox, the dead letters and the log are sampled, so messages of very uneven size can make a pause longer than its estimate.
