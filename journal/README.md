@@ -29,6 +29,7 @@ open bugs.
 - [Coalescing a client's frames](design/client-coalescing.md)
 - [How the client resends and cleans up](design/client-resending.md)
 - [Review of the code's structure](design/code-structure.md)
+- [Moving a component's rows](design/component-images.md)
 - [Separating a component's identity from its location](design/component-location.md)
 - [Listings and rollouts without exit records](design/component-search.md)
 - [What a connection can make a node hold](design/connection-budgets.md)

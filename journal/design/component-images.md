@@ -69,9 +69,27 @@ If 32 other modules are retained between the offer and the first page, the regis
 A busy component has a day's idempotency keys, each with an alarm. No row counts them by component, and counting would add a write to each keyed call. Copied beforehand, they need no estimate and add nothing
 to the pause. New keys are forwarded as they are stored. The source deletes its copy afterwards, and refuses the component's return until then. The copies of an aborted move expire.
 
+## The estimate
+
+`usage` counts everything except the bytes of queues, and the followers and messages that wait for promises. The first estimate ignored those, and would have accepted a hub with 100,000 followers,
+or a suspended component with a gigabyte in its inbox, for a pause of 10 ms. Bytes now come from samples. A stored count of dependencies would add writes to each follower, so the source counts them
+by a scan while the component still runs, and can then still answer `PauseTooLong`.
+
 ## Measurements
 
-MEASUREMENTS
+`cargo bench -p vatwork-kernel move`, on a machine with a load of 120 on 32 cores, so the times are upper bounds. The state is in memory. A round is one commit in each shard, and the client's request takes some of them.
+
+| Image | Export, ms | Import, ms | Rounds | Log bytes of all shards |
+|---|---|---|---|---|
+| 8 elements (1 KiB) | 0.2 | 0.1 | 8 | 4 KB |
+| 1 MiB in 1,024 elements | 2.5 | 1.5 | 12 | 2.1 MB |
+| 8,192 elements of 16 bytes (1 MiB by the quota) | 9 | 4 | 13 | 0.8 MB |
+| 4,096 objects; imports; timers | 21; 15; 11 | 8; 13; 8 | 17; 18; 12 | 0.9; 0.9; 0.6 MB |
+| 4,096 pending calls, as the caller; as the callee | 22; 11 | 16; 4 | 20; 14 | 1.3; 1.0 MB |
+| 100 MiB in 102,400 elements | 165 | 87 | 408 | 212 MB |
+| 819,200 elements of 16 bytes (100 MiB by the quota) | 453 | 204 | 541 | 78 MB |
+
+The profile is flat. With the real store, six replicas' writes cost several times the kernel's work, so 4,096 or more elements are removed by one range deletion.
 
 ## Tests
 
@@ -83,4 +101,5 @@ The diversion and the key filter passed at first, because 200 messages left in o
 
 - A row of `residences`, about 20 bytes, stays for ever in the home of a moved component, in its last host, and in each host where it was upgraded.
 - Once a shard has such a row, the first counted object of each further owner costs it one read.
+- The export also passes the tombstones in the component's key ranges, which no estimate includes.
 - The bytes of the inbox, the dead letters and the log are sampled, so messages of very uneven size can make a pause longer than its estimate.

@@ -93,6 +93,15 @@ enum Obstacle {
     /// What it waits for, until its deadline.
     Wait(String),
     Failure(String),
+    /// Like `Failure`, with the error that the requester gets.
+    Refusal(ServiceError),
+}
+
+fn check_pause(estimated_pause: Duration, max_pause: Duration) -> Result<(), ServiceError> {
+    (estimated_pause <= max_pause).then_some(()).ok_or(ServiceError::PauseTooLong {
+        estimated_ms: estimated_pause.as_micros().div_ceil(1000) as u64,
+        max_pause_ms: max_pause.as_millis() as u64,
+    })
 }
 
 fn wait_for(is_awaited: bool, subject: &str) -> Result<(), Obstacle> {
@@ -129,12 +138,7 @@ impl Kernel {
             });
         }
         let offer = self.create_image_offer(component);
-        if offer.estimate_pause() > max_pause {
-            return Err(ServiceError::PauseTooLong {
-                estimated_ms: offer.estimate_pause().as_micros().div_ceil(1000) as u64,
-                max_pause_ms: max_pause.as_millis() as u64,
-            });
-        }
+        check_pause(offer.estimate_pause(), max_pause)?;
         self.moves.attempt_count += 1;
         let id = AttemptId { epoch: self.names.get_epoch(), counter: self.moves.attempt_count };
         let signal = MoveSignal::Offer(id, offer, requester.find_hint());
@@ -238,6 +242,9 @@ impl Kernel {
                     format!("it timed out waiting for {subject}"),
                 ),
                 Err(Obstacle::Failure(cause)) => self.abort_departure(component, departure, cause),
+                Err(Obstacle::Refusal(error)) => {
+                    self.fail_departure(component, departure, &error.to_string(), error)
+                }
             }
         }
         let get_review_time = |departure: &Departure| match departure.phase {
@@ -331,10 +338,8 @@ impl Kernel {
         {
             return Err(Obstacle::Failure(format!("shard={peer} does not respond")));
         }
-        match self.measure_image(component).estimate_pause() > departure.max_pause {
-            true => Err(Obstacle::Failure("the component has grown beyond max_pause_ms".into())),
-            false => Ok(()),
-        }
+        check_pause(self.measure_image(component).estimate_pause(), departure.max_pause)
+            .map_err(Obstacle::Refusal)
     }
 
     fn check_hold(
@@ -432,6 +437,21 @@ impl Kernel {
     }
 
     fn abort_departure(&mut self, component: HolderId, departure: Departure, cause: String) {
+        self.fail_departure(
+            component,
+            departure,
+            &cause.clone(),
+            ServiceError::MoveAborted { message: cause },
+        );
+    }
+
+    fn fail_departure(
+        &mut self,
+        component: HolderId,
+        departure: Departure,
+        cause: &str,
+        error: ServiceError,
+    ) {
         let id = self.get_component_id(component);
         tracing::info!(shard = %self.shard, component = %id, cause, "aborted a move");
         match departure.phase {
@@ -439,10 +459,10 @@ impl Kernel {
             Phase::Stop => self.begin_release(id),
             Phase::Hold => self.release_component(id, departure.members),
         }
-        self.cancel_image_export(component);
+        self.end_image_preparation(component);
         self.record_move_end(component, false);
         if let Requester::Admin { .. } = departure.requester {
-            self.answer_move_request(component, Err(ServiceError::MoveAborted { message: cause }));
+            self.answer_move_request(component, Err(error));
         }
     }
 

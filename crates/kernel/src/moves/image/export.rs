@@ -131,7 +131,7 @@ impl Kernel {
                 .then_some(header.component.incarnation),
             schemas: header.component.schemas.clone(),
             key_scope,
-            has_copied_keys: self.end_key_copy(key_scope, destination),
+            has_copied_keys: self.has_copied_keys(key_scope, destination),
             has_many_elements: header.usage.live.durable_elements
                 + header.usage.live.transient_elements
                 >= self.config.min_range_deletion_row_count,
@@ -142,6 +142,7 @@ impl Kernel {
             subscriber_index: 0,
         };
         self.store.insert(ImageExportKey(holder), export);
+        self.end_image_preparation(holder);
         header
     }
 

@@ -59,6 +59,7 @@ const QUERY_RETRY_DELAY_MS: u32 = 20;
 pub struct Images {
     /// Has an element for each row of `image_exports` whose last page is not sent.
     exports: BTreeMap<HolderId, entries::OwnCounts>,
+    dependency_counts: FxHashMap<HolderId, size::DependencyCount>,
     /// By scope.
     key_copies: FxHashMap<ComponentId, offer::KeyCopy>,
     partial_modules: FxHashMap<ModuleHash, offer::PartialModule>,

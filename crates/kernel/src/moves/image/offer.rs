@@ -195,15 +195,16 @@ impl Kernel {
         }
     }
 
-    /// Ends the copying of the keys of `scope`, and returns whether `destination` has all.
-    pub(super) fn end_key_copy(&mut self, scope: ComponentId, destination: ShardId) -> bool {
-        let copy = self.moves.images.key_copies.remove(&scope);
+    /// Whether `destination` has all keys of `scope`.
+    pub(super) fn has_copied_keys(&self, scope: ComponentId, destination: ShardId) -> bool {
+        let copy = self.moves.images.key_copies.get(&scope);
         copy.is_some_and(|copy| copy.is_complete && copy.destination == destination)
     }
 
-    /// The move of `component` is aborted.
-    pub(crate) fn cancel_image_export(&mut self, holder: HolderId) {
+    /// The move of `holder` is aborted, or its export has begun.
+    pub(crate) fn end_image_preparation(&mut self, holder: HolderId) {
         let component = self.get_component_id(holder);
+        self.moves.images.dependency_counts.remove(&holder);
         self.moves.images.key_copies.retain(|_, copy| copy.component != component);
     }
 
@@ -211,6 +212,8 @@ impl Kernel {
     pub(crate) fn find_export_obstacle(&mut self, component: HolderId) -> Option<&'static str> {
         if self.sweeper.iter_job_keys(component).next().is_some() {
             Some("the clean-up after its last upgrade")
+        } else if !self.count_dependencies(component) {
+            Some("the count of the promises that it follows or has sent to")
         } else {
             self.garbage.may_have_elements(component).then_some("the deletion of a collection")
         }

@@ -10,8 +10,10 @@ use crate::{
     quota::{ROW_BYTES, get_message_charge},
     storage::{
         KeyRange,
-        rows::{Event, LiveCounts},
-        schema::{DeadLetterKey, EventKey, LaneKey, LogKey},
+        rows::{Event, LiveCounts, Subscriber},
+        schema::{
+            DeadLetterKey, DependencyKey, EventKey, LaneKey, LogKey, PromiseKey, SubscriberKey,
+        },
     },
     transaction::commit::LOG_CAPACITY,
 };
@@ -21,14 +23,23 @@ const MIN_PAUSE: Duration = Duration::from_millis(10);
 const ROW_NS: u64 = 3000;
 const LINKED_ROW_NS: u64 = 15_000;
 const BYTE_NS: u64 = 15;
-const MAX_SAMPLED_LANE_COUNT: usize = 16;
+/// The lanes, the promises, and the subscribers of one promise that an estimate reads.
+const SAMPLE_LENGTH: usize = 16;
+const COUNTED_PAGE_LENGTH: usize = 1024;
+
+/// Counts the promises that a component follows or has sent to, before it is stopped. A stored count would add a
+/// write to each of them.
+pub(super) struct DependencyCount {
+    remaining: KeyRange,
+    count: u64,
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ImageSize {
     /// As the storage quota counts them.
     pub byte_count: u64,
     row_count: u64,
-    /// The rows whose move changes other rows too: imports, resolvers, watchers and events.
+    /// The rows whose move changes other rows too: imports, resolvers, watchers, events and dependents.
     linked_row_count: u64,
 }
 
@@ -75,7 +86,7 @@ impl Kernel {
         }
         let element_count = usage.live.durable_elements + usage.live.transient_elements;
         let resolver_count = usage.live.durable_resolvers + usage.live.transient_resolvers;
-        ImageSize {
+        let mut size = ImageSize {
             byte_count,
             row_count: durable_objects + transient_objects + element_count + log_count,
             linked_row_count: imports
@@ -84,15 +95,57 @@ impl Kernel {
                 + timers
                 + event_count
                 + letter_count,
+        };
+        self.add_dependents(component, &mut size);
+        size
+    }
+
+    /// Adds the followers and the messages of `component` that wait for promises.
+    fn add_dependents(&mut self, component: HolderId, size: &mut ImageSize) {
+        let mut range = KeyRange::from_prefix::<DependencyKey>(component);
+        let sample = self.store.scan_bounded_page::<DependencyKey>(&mut range, SAMPLE_LENGTH);
+        let promise_count =
+            self.moves.images.dependency_counts.get(&component).map_or(0, |row| row.count);
+        size.linked_row_count += promise_count.saturating_sub(sample.len() as u64);
+        for (DependencyKey(_, promise), ends) in sample {
+            let Some(row) = self.store.get(PromiseKey(promise)) else { continue };
+            size.linked_row_count += ends.message_end.saturating_sub(row.messages.start);
+            // The export reads all these subscribers, and the first ones show how many are the component's.
+            let (start, end) = (row.subscribers.start, ends.follower_end);
+            if start < end {
+                let mut range =
+                    KeyRange::from_bounds::<SubscriberKey>((promise, start), (promise, end));
+                let subscribers =
+                    self.store.scan_bounded_page::<SubscriberKey>(&mut range, SAMPLE_LENGTH);
+                let own = subscribers.iter().filter(|(_, row)| matches!(row, Subscriber::ComponentFollower(_, holder) if *holder == component));
+                size.linked_row_count +=
+                    1 + (end - start) * own.count() as u64 / SAMPLE_LENGTH as u64;
+                size.row_count += end - start;
+            }
         }
+    }
+
+    /// Reads one more page of the dependencies of `component`, which is about to move. Returns whether all are counted.
+    pub(super) fn count_dependencies(&mut self, component: HolderId) -> bool {
+        let progress = self.moves.images.dependency_counts.entry(component).or_insert_with(|| {
+            DependencyCount {
+                remaining: KeyRange::from_prefix::<DependencyKey>(component),
+                count: 0,
+            }
+        });
+        if !progress.remaining.is_empty() {
+            let page = self
+                .store
+                .scan_bounded_page::<DependencyKey>(&mut progress.remaining, COUNTED_PAGE_LENGTH);
+            progress.count += page.len() as u64;
+        }
+        progress.remaining.is_empty()
     }
 
     /// The mean size of the events in some lanes of `component`, if each has that of the middle one of its lane.
     fn sample_event_bytes(&mut self, component: HolderId) -> u64 {
         let (mut byte_count, mut event_count) = (0, 0);
-        for lane in
-            Vec::from_iter(self.scheduler.iter_lanes(component).take(MAX_SAMPLED_LANE_COUNT))
-        {
+        for lane in Vec::from_iter(self.scheduler.iter_lanes(component).take(SAMPLE_LENGTH)) {
             let indexes = self
                 .store
                 .get(LaneKey(component, lane))

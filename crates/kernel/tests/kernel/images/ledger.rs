@@ -4,7 +4,7 @@ use vatwork_abi::{codec::Slot, *};
 
 use crate::support::*;
 
-const METHODS: [&str; 12] = [
+const METHODS: [&str; 14] = [
     "fill",
     "truncate",
     "scan",
@@ -15,6 +15,8 @@ const METHODS: [&str; 12] = [
     "send_notes",
     "note",
     "follow",
+    "follow_kept",
+    "follow_call",
     "join",
     "defer",
 ];
@@ -60,6 +62,24 @@ fn list_records(guest: &mut Guest, collection: LocalName) -> GuestResult<Vec<Rec
             _ => return Ok(records),
         }
     }
+}
+
+fn read_first_name(guest: &mut Guest, collection: LocalName) -> GuestResult<LocalName> {
+    match guest.run_syscall(Syscall::ScanEntries {
+        collection,
+        start: Default::default(),
+        end: None,
+        limit: 1,
+    })? {
+        SyscallResult::Entries(entries) => Ok(entries[0].1.value.slots[0]),
+        result => panic!("expected an entry, not {result:?}"),
+    }
+}
+
+fn follow_promise(guest: &mut Guest, promise: LocalName) -> GuestResult<()> {
+    let (resolver, resolution) =
+        (guest.obtain_name(Syscall::TakeResolver)?, Resolution::Follow { promise });
+    guest.run_syscall(Syscall::Resolve { resolver, resolution }).map(drop)
 }
 
 /// `collections` are the root's durable and transient one.
@@ -147,10 +167,20 @@ fn run_method(
             }
         }
         "note" => write_log(guest, from_value::<u64>(&arguments).to_string())?,
-        "follow" => {
-            let resolver = guest.obtain_name(Syscall::TakeResolver)?;
-            let resolution = Resolution::Follow { promise: arguments.slots[0] };
-            guest.run_syscall(Syscall::Resolve { resolver, resolution })?;
+        "follow" => follow_promise(guest, arguments.slots[0])?,
+        "follow_kept" => {
+            let promise = read_first_name(guest, collections[0])?;
+            follow_promise(guest, promise)?
+        }
+        "follow_call" => {
+            let (target, method) = (read_first_name(guest, collections[0])?, "defer".into());
+            let promise = guest.obtain_name(Syscall::Send {
+                target,
+                method,
+                arguments,
+                reply: ReplyMode::Promise,
+            })?;
+            follow_promise(guest, promise)?
         }
         _ => {
             let (handler, context) = ("joined".into(), to_record(()));

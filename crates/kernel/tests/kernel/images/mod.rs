@@ -382,3 +382,27 @@ fn move_waits_until_a_dropped_collection_is_deleted() {
     client.move_component(ledger.admin, 3).unwrap();
     assert_eq!(count_rows(&mut client, "elements"), 0);
 }
+
+#[test]
+fn pause_is_estimated_from_the_followers_of_one_promise_and_of_many() {
+    for method in ["follow_kept", "follow_call"] {
+        let mut client = Client::new(3);
+        let [ledger, peer] = spawn_ledgers(&mut client, [2, 1]);
+        let [promise]: [Slot; 1] = client.call_method(peer.root, "open", ());
+        client.call_method::<()>(
+            ledger.root,
+            "keep",
+            if method == "follow_kept" { promise } else { peer.root },
+        );
+        let calls =
+            Calls { target: ledger.root, method: method.into(), count: 3000, retry_count: 0 };
+        client.call_method::<()>(peer.root, "call_many", calls);
+        client.run_until_idle();
+        let request_id = client.submit_move(ledger.admin, 3, 30);
+        let result = client.wait_for_move(request_id);
+        assert!(matches!(result, Err(ServiceError::PauseTooLong { .. })), "{result:?}");
+        client.move_component(ledger.admin, 3).unwrap();
+        client.call_method::<()>(peer.root, "settle", ());
+        assert_eq!(count_rows(&mut client, "watchers"), 0);
+    }
+}
