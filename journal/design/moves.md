@@ -47,6 +47,7 @@ An exhaustive model had checked a first version. The implementation departs from
 | A probe returned to the shard in its owner's ID | A moved component's proofs and timers waited for ever, if a watch was undecided. The first tests had only decided ones. | The probe names the shard that runs its flush. |
 | Held messages counted toward the quota, but not toward credit or admission | An endless stream to a component whose destination was cut off queued 740 MB in 4 simulated seconds | Each sender's part of a held queue counts like its flow queue. |
 | The destination kept an offer in memory while it compiled | Its failover blocked the admin lane for 10 s | It answers "not yet", and the source repeats the offer. |
+| A moved follower subscribed again, and so looked late | An upgrade during the pause reached its caller as `Failed`, which no retry follows | Its resolver has a flag. |
 | A former host ignored a late introduction that named it as the host | Found by reading: it would have sent to the home | It adopts the hold, without the host. |
 
 Seventeen rules were disabled one at a time. The first tests noticed six, so `deadlines/moves/holds.rs` has a schedule for most others, and fourteen now fail a test.

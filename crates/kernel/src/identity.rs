@@ -120,6 +120,8 @@ pub struct Resolver {
     pub wait_count: u32,
     /// Only the watchers of its creating delivery can get the outcome; see [`crate::ordering::exits`].
     pub is_private: bool,
+    /// It follows a promise, and its component has moved since. It therefore subscribed late without following late.
+    pub is_moved_follower: bool,
     pub prior_effects: PriorEffects,
 }
 
@@ -133,6 +135,7 @@ struct StoredResolver {
 }
 
 const MAX_STORED_WAIT_COUNT: u32 = (1 << 28) - 1;
+const MOVED_FOLLOWER_FLAG: u32 = 1 << 29;
 const PRIVATE_FLAG: u32 = 1 << 30;
 const PRIOR_EFFECTS_FLAG: u32 = 1 << 31;
 /// Each role of a call, and how it is stored with [`PriorEffects::None`].
@@ -145,11 +148,20 @@ const STORED_CALL_ROLES: [(ResolverRole, ResolverRole); 4] = [
 
 impl From<Resolver> for StoredResolver {
     fn from(resolver: Resolver) -> Self {
-        let Resolver { promise, creator, role, wait_count, is_private, prior_effects } = resolver;
+        let Resolver {
+            promise,
+            creator,
+            role,
+            wait_count,
+            is_private,
+            is_moved_follower,
+            prior_effects,
+        } = resolver;
         let roles = STORED_CALL_ROLES.iter().find(|roles| roles.0 == role);
         let role =
             roles.filter(|_| prior_effects == PriorEffects::None).map_or(role, |roles| roles.1);
         let flags = (PRIVATE_FLAG * u32::from(is_private))
+            | (MOVED_FOLLOWER_FLAG * u32::from(is_moved_follower))
             | (PRIOR_EFFECTS_FLAG * u32::from(prior_effects == PriorEffects::Committed));
         let wait_count_and_flags = wait_count.min(MAX_STORED_WAIT_COUNT) | flags;
         Self { promise, creator, role, wait_count_and_flags }
@@ -161,6 +173,7 @@ impl From<StoredResolver> for Resolver {
         let StoredResolver { promise, creator, role, wait_count_and_flags } = stored;
         let wait_count = wait_count_and_flags & MAX_STORED_WAIT_COUNT;
         let is_private = wait_count_and_flags & PRIVATE_FLAG != 0;
+        let is_moved_follower = wait_count_and_flags & MOVED_FOLLOWER_FLAG != 0;
         let prior_effects = if wait_count_and_flags & PRIOR_EFFECTS_FLAG != 0 {
             PriorEffects::Committed
         } else if STORED_CALL_ROLES.iter().any(|roles| roles.0 == role) {
@@ -170,7 +183,7 @@ impl From<StoredResolver> for Resolver {
         };
         let role =
             STORED_CALL_ROLES.iter().find(|roles| roles.1 == role).map_or(role, |roles| roles.0);
-        Self { promise, creator, role, wait_count, is_private, prior_effects }
+        Self { promise, creator, role, wait_count, is_private, is_moved_follower, prior_effects }
     }
 }
 
@@ -222,6 +235,7 @@ impl Resolver {
             role,
             wait_count: 0,
             is_private: false,
+            is_moved_follower: false,
             prior_effects: PriorEffects::None,
         }
     }

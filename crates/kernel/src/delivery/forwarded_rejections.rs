@@ -60,6 +60,14 @@ pub fn wrap_stale_upgrade(mut rejection: Rejection<Identity>) -> Rejection<Ident
     rejection
 }
 
+/// Like [`wrap_stale_upgrade`], for a follower that had followed the promise in time, in another shard.
+pub fn renew_stale_upgrade(mut rejection: Rejection<Identity>) -> Rejection<Identity> {
+    if matches!(rejection.reason, Reason::Upgraded { .. }) {
+        rejection.causes.clear();
+    }
+    rejection
+}
+
 impl Kernel {
     /// Returns what `rejection` means for the promise of `resolver`. The result takes over its counts.
     pub(crate) fn qualify_rejection(

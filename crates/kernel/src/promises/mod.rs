@@ -19,7 +19,7 @@ use crate::{
     Kernel,
     channels::frame::Item,
     delivery::{
-        forwarded_rejections::wrap_stale_upgrade,
+        forwarded_rejections::{renew_stale_upgrade, wrap_stale_upgrade},
         routing::{create_failure, wrap_rejection},
     },
     identity::{
@@ -272,7 +272,11 @@ impl Kernel {
     ) {
         self.remove_charge(get_follower_charge(resolver));
         self.relay_origin(promise, resolver.promise, component);
-        let outcome = self.exchange_for_outcome(promise).map_err(wrap_stale_upgrade);
+        let outcome =
+            self.exchange_for_outcome(promise).map_err(match resolver.is_moved_follower {
+                true => renew_stale_upgrade,
+                false => wrap_stale_upgrade,
+            });
         let resolver = Resolver { role: ResolverRole::ForwardedCall, ..resolver };
         // The exit of `component` waits for what it has relayed.
         let relay = self.get_sender(component.unwrap_or(HolderId::KERNEL));

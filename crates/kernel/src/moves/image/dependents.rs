@@ -130,6 +130,7 @@ impl Kernel {
         promise: PromiseId,
         resolver: Resolver,
     ) {
+        let resolver = Resolver { is_moved_follower: true, ..resolver };
         self.add_subscriber(promise, Subscriber::ComponentFollower(resolver, component));
         self.adjust_promise(promise, -1);
     }

@@ -296,3 +296,24 @@ fn private_proof_of_a_moved_receiver_does_not_wait_for_the_callee_of_another_cal
     scenario.client.run_for(Duration::from_millis(100));
     assert_eq!(read_log(&mut scenario.client, escrow.root), [PROOF.to_string()]);
 }
+
+#[test]
+fn follower_gets_the_rejection_of_an_upgrade_that_happens_during_its_move() {
+    for upgrade_round in 0..MOVE_ROUND_COUNT {
+        let mut scenario = Scenario::for_moves(4);
+        let (follower, decider) = (scenario.escrow, scenario.spawn_peer(4));
+        let [followed, following] =
+            [decider, follower].map(|peer| scenario.create_promise(peer.root));
+        scenario.call(follower.root, "follow", followed);
+        let watch_id = scenario.client.submit_command(Command::Watch { promise: following.0 });
+        scenario.client.submit_move(follower.admin, 3, 5000);
+        scenario.client.run_for(upgrade_round * ROUND_TIME);
+        scenario.upgrade_component(decider);
+        let response = scenario.client.wait_for_response(watch_id);
+        let Response::Settled(Err(rejection)) = response else { panic!("response={response:?}") };
+        assert!(
+            matches!(rejection.reason, Reason::Upgraded { .. }) && rejection.causes.is_empty(),
+            "upgrade_round={upgrade_round} {rejection:?}"
+        );
+    }
+}
