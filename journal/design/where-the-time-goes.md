@@ -85,3 +85,8 @@ Of that machine's busy time, the node computes for 38% and RocksDB for 23%. Its 
 
 **`lifecycle`'s last machines have more work.** The eight busiest are the hubs'. Each handles over 4,000 peer packets and 1,250 trades a second, and its worker has work for over 90% of the time, and runs for about 55%.
 A trade passes its hub three times, and an entry there takes 6 to 14 ms instead of 5.
+
+## Second question
+
+Which of these lower `lifecycle`'s latency at 10,000 trades/s, each by itself: handing leaderships away from steal time, batched appends to the third replica, and the hubs' relays, frame budget, threads, pipeline depth and sync pacing?
+And do the first two lower `settlement`'s tail? Only the full mesh of 80 machines gives a hub its real number of peers.

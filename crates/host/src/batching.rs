@@ -10,6 +10,8 @@ use std::{mem, time::Duration};
 use serde::{Deserialize, Serialize};
 use vatwork_types::{MonotonicTime, status::WorkerTimes};
 
+use crate::MachineTimes;
+
 /// The share of the spare time that the packets may take, at their measured cost. That cost is only
 /// the sender's system call, and the network can take many times as much.
 const PACKET_SHARE_PERCENT: u32 = 10;
@@ -26,8 +28,8 @@ const LEVEL_PER_INTERVAL: u32 = 4;
 pub struct MachineProbes {
     /// The CPU time that writing a small packet takes.
     pub read_packet_cost: fn() -> Duration,
-    /// The idle time of all cores so far, if it is known.
-    pub read_idle_time: fn() -> Option<Duration>,
+    /// The totals so far, if they are known.
+    pub read_machine_times: fn() -> Option<MachineTimes>,
     /// The CPU time of the worker thread with this index so far, if it is known.
     pub read_worker_cpu_time: fn(usize) -> Option<Duration>,
     /// The totals of that thread, as of its recent turns.
@@ -38,7 +40,7 @@ impl Default for MachineProbes {
     fn default() -> Self {
         Self {
             read_packet_cost: || Duration::ZERO,
-            read_idle_time: || None,
+            read_machine_times: || None,
             read_worker_cpu_time: |_| None,
             read_worker_times: |_| WorkerTimes::default(),
         }
@@ -138,7 +140,7 @@ impl PacketBudget {
         let reading = mem::take(&mut self.has_frame_packets).then(|| CpuReading {
             time: now,
             thread_cpu_time: read_thread_cpu_time(),
-            idle_time: (probes.read_idle_time)(),
+            idle_time: (probes.read_machine_times)().map(|times| times.idle),
         });
         let readings = reading.zip(mem::replace(&mut self.last_reading, reading));
         let spare_percent = readings.map_or(100, |(end, start)| end.compute_spare_percent(start));
@@ -178,7 +180,7 @@ mod tests {
 
     const FAST_MACHINE: MachineProbes = MachineProbes {
         read_packet_cost: || Duration::from_micros(5),
-        read_idle_time: || None,
+        read_machine_times: || None,
         read_worker_cpu_time: |_| None,
         read_worker_times: |_| WorkerTimes::default(),
     };
@@ -217,7 +219,7 @@ mod tests {
     #[test]
     fn packet_rate_depends_on_the_machines_speed_and_spare_time_and_not_on_the_peer_count() {
         let saturated_machine =
-            MachineProbes { read_idle_time: || Some(Duration::ZERO), ..FAST_MACHINE };
+            MachineProbes { read_machine_times: || Some(MachineTimes::default()), ..FAST_MACHINE };
         for (peer_count, probes, thread_percent, expected_rate) in [
             (20, SLOW_MACHINE, 0, 5000),
             (200, SLOW_MACHINE, 0, 5000),

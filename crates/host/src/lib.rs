@@ -11,6 +11,7 @@ mod delivery_rates;
 mod formats;
 mod fragments;
 mod host;
+mod machine_load;
 mod map_cache;
 mod outbox;
 mod peers;
@@ -32,6 +33,7 @@ pub use batching::MachineProbes;
 pub use config::{HostConfig, StartError, Stores};
 pub use formats::{BuildFormats, OutdatedBuild};
 pub use host::{Host, Outputs};
+pub use machine_load::MachineTimes;
 pub use relays::RelayPolicy;
 pub use starvation::TOLERATED_STALL;
 pub use vatwork_control::{

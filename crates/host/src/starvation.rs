@@ -1,5 +1,5 @@
 //! Measures the share of time by which this node's machine delays its calls: the host or a worker has
-//! work but does not run, or the network is slow. The node's own load does not count, because
+//! work but does not run, the hypervisor delays its cores, or the network is slow. The node's own load does not count, because
 //! another leader would be no faster.
 //!
 //! Nodes only compare their shares with each other, so a condition that all of them have moves no
@@ -9,7 +9,7 @@ use std::{mem, time::Duration};
 
 use vatwork_types::{MonotonicTime, status::WorkerTimes};
 
-use crate::{TICK_INTERVAL, count_ticks};
+use crate::{MachineProbes, TICK_INTERVAL, count_ticks, machine_load::MachineLoad};
 
 /// The stalls of a host with fewer inputs per tick are not measured, which would add many wakeups.
 const MIN_BUSY_INPUT_COUNT: u32 = 30;
@@ -19,6 +19,9 @@ const TURN_INTERVAL: Duration = Duration::from_millis(4);
 /// Only the excess over these counts as lost time.
 pub const TOLERATED_STALL: Duration = Duration::from_millis(7);
 const TOLERATED_ROUND_TRIP: Duration = Duration::from_millis(20);
+/// Steal time comes in stalls far below [`TOLERATED_STALL`] too. A leader that loses this share of its
+/// machine's work commits about a third slower.
+const TOLERATED_STOLEN_PERCENT: u8 = 25;
 /// A single stall of any length must not cause a handover, which would gain nothing after it.
 const MAX_SAMPLE: Duration = Duration::from_millis(50);
 /// With more peer traffic in a tick, slow round trips are attributed to the node's own load.
@@ -32,6 +35,7 @@ pub const MIN_STARVED_PERCENT: u8 = 7;
 
 pub struct StarvationMeter {
     read_cpu_time: fn() -> Duration,
+    machine_load: MachineLoad,
     last_turn_time: MonotonicTime,
     /// At most [`TURN_INTERVAL`] older than the last turn, while the host is busy.
     cpu_reading: CpuReading,
@@ -59,6 +63,8 @@ struct CpuReading {
 struct TickMeasurement {
     start: CpuReading,
     input_count: u32,
+    /// Some input was more than a heartbeat.
+    has_work: bool,
     peer_bytes: usize,
 }
 
@@ -71,6 +77,7 @@ impl StarvationMeter {
     pub fn new(read_cpu_time: fn() -> Duration) -> Self {
         Self {
             read_cpu_time,
+            machine_load: MachineLoad::default(),
             last_turn_time: MonotonicTime::default(),
             cpu_reading: CpuReading::default(),
             busy_ticks_left: 0,
@@ -84,7 +91,8 @@ impl StarvationMeter {
         }
     }
 
-    pub fn count_input(&mut self) {
+    pub fn count_input(&mut self, is_heartbeat: bool) {
+        self.tick.has_work |= !is_heartbeat;
         self.tick.input_count = self.tick.input_count.saturating_add(1);
     }
 
@@ -110,9 +118,11 @@ impl StarvationMeter {
         now: MonotonicTime,
         round_trip_time: Duration,
         worker_times: Vec<WorkerTimes>,
+        probes: MachineProbes,
     ) {
+        self.machine_load.handle_tick(self.tick.has_work, probes.read_machine_times);
         let end = self.take_cpu_reading(now);
-        let TickMeasurement { start, input_count, peer_bytes } =
+        let TickMeasurement { start, input_count, peer_bytes, .. } =
             mem::replace(&mut self.tick, TickMeasurement { start: end, ..Default::default() });
         self.busy_ticks_left = match input_count {
             MIN_BUSY_INPUT_COUNT.. => BUSY_TICK_COUNT,
@@ -131,6 +141,7 @@ impl StarvationMeter {
         self.recent_worker_lost_time -= self.recent_worker_lost_time / RECENT_TICK_COUNT;
         self.recent_lost_time -= self.recent_lost_time / RECENT_TICK_COUNT;
         self.peak_lost_time -= self.peak_lost_time / PEAK_TICK_COUNT;
+        self.update_peak("steal time");
         if self.busy_ticks_left > 0 {
             self.recent_worker_lost_time += worker_lost_time.min(MAX_SAMPLE);
             self.update_peak("stalled worker");
@@ -153,7 +164,10 @@ impl StarvationMeter {
     }
 
     fn get_recent_lost_time(&self) -> Duration {
-        self.recent_lost_time.max(self.recent_worker_lost_time)
+        let percent =
+            self.machine_load.get_stolen_percent().saturating_sub(TOLERATED_STOLEN_PERCENT);
+        let stolen_time = TICK_INTERVAL * RECENT_TICK_COUNT * percent.into() / 100;
+        self.recent_lost_time.max(self.recent_worker_lost_time).max(stolen_time)
     }
 
     fn update_peak(&mut self, cause: &str) {
@@ -163,6 +177,10 @@ impl StarvationMeter {
         if previous_percent < MIN_STARVED_PERCENT && lost_percent >= MIN_STARVED_PERCENT {
             tracing::warn!(cause, lost_percent, "node is starved");
         }
+    }
+
+    pub fn get_machine_busy_percent(&self) -> u8 {
+        self.machine_load.get_busy_percent()
     }
 
     /// The share that peers are told. It decays slowly, because starvation tends to recur. Each

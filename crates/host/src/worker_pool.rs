@@ -54,11 +54,16 @@ impl WorkerPool {
         self.find_thread(shard).is_some_and(|thread| thread.backlog.is_full())
     }
 
-    pub fn send_tick(&mut self, now: Now, read_cpu_time: fn(usize) -> Option<Duration>) {
+    pub fn send_tick(
+        &mut self,
+        now: Now,
+        machine_busy_percent: u8,
+        read_cpu_time: fn(usize) -> Option<Duration>,
+    ) {
         for (index, thread) in (1..).zip(&mut self.threads) {
             thread.long_step.handle_tick(&thread.backlog, || read_cpu_time(index));
         }
-        self.broadcast_command(now, || Command::Tick);
+        self.broadcast_command(now, || Command::Tick { machine_busy_percent });
     }
 
     /// Call this after [`Self::send_tick`].

@@ -12,6 +12,7 @@ use std::{
 };
 
 use rustix::time::{ClockId, clock_gettime};
+use vatwork_host::MachineTimes;
 use vatwork_types::{MonotonicTime, Now};
 
 /// Monotonic nanoseconds since the first call.
@@ -37,13 +38,21 @@ pub(crate) fn read_event_loop_cpu_time() -> Duration {
     Duration::from_nanos(TOTAL_NS.fetch_add(added_ns, Relaxed) + added_ns)
 }
 
-/// The time that the machine's cores have been idle, together. `None` without Linux's `/proc`.
-pub(crate) fn read_idle_time() -> Option<Duration> {
+/// `None` without Linux's `/proc`.
+pub(crate) fn read_machine_times() -> Option<MachineTimes> {
     let line = BufReader::new(File::open("/proc/stat").ok()?).lines().next()?.ok()?;
-    // After the label come the user, nice, system, idle and I/O wait times.
-    let fields = line.split_whitespace().skip(4).take(2);
-    let tick_count = fields.map(|field| field.parse::<u64>().ok()).sum::<Option<u64>>()?;
-    Some(Duration::from_millis(tick_count * 1000 / rustix::param::clock_ticks_per_second()))
+    let parse_time = |field: &str| {
+        let tick_count: u64 = field.parse().ok()?;
+        Some(Duration::from_millis(tick_count * 1000 / rustix::param::clock_ticks_per_second()))
+    };
+    let times: Vec<_> = line.split_whitespace().skip(1).map(parse_time).collect::<Option<_>>()?;
+    let &[user, nice, system, idle, io_wait, interrupts, soft_interrupts, stolen] =
+        times.first_chunk()?;
+    Some(MachineTimes {
+        busy: user + nice + system + interrupts + soft_interrupts,
+        idle: idle + io_wait,
+        stolen,
+    })
 }
 
 #[derive(Clone, Copy)]

@@ -10,7 +10,7 @@ use vatwork_storage::rocks::StateOptions;
 
 use crate::{
     ClusterFile, NodeConfig, SeedList,
-    clock::{read_event_loop_cpu_time, read_idle_time, read_slice_clock, read_thread_cpu_time},
+    clock::{read_event_loop_cpu_time, read_machine_times, read_slice_clock, read_thread_cpu_time},
     markers::Markers,
     peer::read_packet_cost,
     store::{Store, StorePart, check_old_modules},
@@ -100,8 +100,12 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
     // The host's own worker runs only the control group.
     host_config.worker_count = 1 + usize::from(config.worker_count.get());
     host_config.read_thread_cpu_time = read_thread_cpu_time;
-    host_config.machine_probes =
-        MachineProbes { read_packet_cost, read_idle_time, read_worker_cpu_time, read_worker_times };
+    host_config.machine_probes = MachineProbes {
+        read_packet_cost,
+        read_machine_times,
+        read_worker_cpu_time,
+        read_worker_times,
+    };
     host_config.kernel.slice_clock = Some(read_slice_clock);
     host_config.kernel.node_cache_bytes = usize::from(config.row_cache_mib.get()) << 20;
     host_config.kernel.exit_retention =

@@ -36,6 +36,8 @@ pub(crate) struct Environment {
     pub ineligibility_deadlines: BTreeMap<NodeId, MonotonicTime>,
     /// The share of time that each node, this one included, has recently lost. Zeros are omitted.
     pub starvation_percents: BTreeMap<NodeId, u8>,
+    /// The share of time in which this node's machine has recently had work.
+    pub machine_busy_percent: u8,
     pub messages: VecDeque<(NodeId, Message)>,
     pub events: VecDeque<Event>,
     /// Each outgoing snapshot holds a clone, so the reference count tracks their number.
@@ -69,6 +71,7 @@ impl Environment {
             suspected_peers: BTreeSet::new(),
             ineligibility_deadlines: BTreeMap::new(),
             starvation_percents: BTreeMap::new(),
+            machine_busy_percent: 0,
             messages: VecDeque::new(),
             events: VecDeque::new(),
             snapshot_permit: Arc::default(),

@@ -212,6 +212,11 @@ impl Replicator {
         };
     }
 
+    /// See [`ReplicationConfig::min_batching_busy_percent`].
+    pub fn set_machine_busy_percent(&mut self, percent: u8) {
+        self.environment.machine_busy_percent = percent;
+    }
+
     /// Whether `peer` loses clearly more time than this node.
     pub fn is_peer_starved(&self, peer: NodeId) -> bool {
         self.environment.is_starved(peer)

@@ -247,6 +247,7 @@ fn generate_replication_config(random: &mut impl Rng) -> ReplicationConfig {
     let mut config = ReplicationConfig {
         election_jitter: choose_duration(random, [40, 150]),
         spare_append_delay: choose_duration(random, [0, 40, 15]),
+        min_batching_busy_percent: 0,
         recovery_timeout: choose_duration(random, [500, 10_000]),
         disk_stall_timeout: choose_duration(random, [200, 2000]),
         max_message_bytes: choose_value(random, [512, 8192, defaults.max_message_bytes]),

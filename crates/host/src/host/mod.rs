@@ -222,7 +222,7 @@ impl Host {
         }
         self.counters.received_packet_count += 1;
         self.counters.received_bytes += packet.len() as u64;
-        self.starvation.count_input();
+        self.starvation.count_input(messages.is_empty());
         self.starvation.count_peer_bytes(packet.len());
         self.relays.handle_packet(from);
         self.end_silence(now, from);
@@ -319,14 +319,20 @@ impl Host {
         self.handle_lease_tick(now);
         let workers = 1..self.config.worker_count;
         let worker_times = workers.map(self.config.machine_probes.read_worker_times).collect();
-        self.starvation.handle_tick(now.monotonic, self.peers.get_round_trip_time(), worker_times);
+        let (round_trip_time, probes) =
+            (self.peers.get_round_trip_time(), self.config.machine_probes);
+        self.starvation.handle_tick(now.monotonic, round_trip_time, worker_times, probes);
         self.suspicions.handle_tick();
         self.routes.handle_tick(&mut self.peers);
         self.peers.handle_tick(now.monotonic, &self.config);
         self.handle_peer_events(now);
         self.update_relay_tree(now);
         self.broadcast_changed_disk_spaces(now);
-        self.workers.send_tick(now, self.config.machine_probes.read_worker_cpu_time);
+        self.workers.send_tick(
+            now,
+            self.starvation.get_machine_busy_percent(),
+            probes.read_worker_cpu_time,
+        );
         self.handle_membership_tick(now);
         self.handle_recovery_tick(now);
         self.has_been_ready = self.has_been_ready || self.is_ready();

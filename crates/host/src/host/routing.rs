@@ -23,7 +23,7 @@ impl Host {
     /// Takes a request from one of this node's client connections.
     pub fn handle_request(&mut self, now: Now, request: Request) {
         self.counters.request_count += 1;
-        self.starvation.count_input();
+        self.starvation.count_input(false);
         self.dispatch_request(now, request);
     }
 

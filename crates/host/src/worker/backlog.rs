@@ -31,14 +31,14 @@ pub struct Backlog {
 impl Backlog {
     pub fn add_command(&self, command: &Command) {
         match command {
-            Command::Tick => _ = self.tick_count.fetch_add(1, Relaxed),
+            Command::Tick { .. } => _ = self.tick_count.fetch_add(1, Relaxed),
             _ => _ = self.byte_count.fetch_add(command.estimate_size(), Relaxed),
         }
     }
 
     pub fn remove_command(&self, command: &Command) {
         match command {
-            Command::Tick => _ = self.tick_count.fetch_sub(1, Relaxed),
+            Command::Tick { .. } => _ = self.tick_count.fetch_sub(1, Relaxed),
             _ => _ = self.byte_count.fetch_sub(command.estimate_size(), Relaxed),
         }
     }
@@ -121,7 +121,7 @@ mod tests {
         let backlog = Backlog::default();
         (1..1000).find(|tick_count| {
             step.handle_tick(&backlog, || Some(Duration::from_millis(tick_count * tick_cpu_ms)));
-            backlog.add_command(&Command::Tick);
+            backlog.add_command(&Command::Tick { machine_busy_percent: 0 });
             step.find_stall().is_some()
         })
     }

@@ -269,7 +269,8 @@ impl Worker {
             Command::YieldLeaderships { max_successor_percent } => {
                 self.replicator.yield_leaderships(now.monotonic, max_successor_percent)
             }
-            Command::Tick => {
+            Command::Tick { machine_busy_percent } => {
+                self.replicator.set_machine_busy_percent(machine_busy_percent);
                 iter_kernels(&mut self.leaders).for_each(|kernel| kernel.handle_tick(now));
                 self.uncompiled_modules.retain(|&module| is_compiling(&*self.engine, module));
                 self.expire_cuts(now);

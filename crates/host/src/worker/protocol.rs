@@ -106,7 +106,9 @@ pub enum Command {
     },
     BeginShutdown,
     ReleaseCaches,
-    Tick,
+    Tick {
+        machine_busy_percent: u8,
+    },
 }
 
 impl Command {

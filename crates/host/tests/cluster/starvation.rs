@@ -2,6 +2,7 @@
 
 use std::{cell::Cell, time::Duration};
 
+use vatwork_host::MachineTimes;
 use vatwork_sim::cluster::Cluster;
 use vatwork_types::{NodeId, ShardId, status::WorkerTimes};
 
@@ -217,4 +218,71 @@ fn a_loaded_node_attracts_no_leadership_if_every_network_is_equally_slow() {
         cluster.run_for(Duration::from_millis(50));
     }
     assert_eq!(count_leader_changes(&cluster), 0, "leader={:?}", cluster.get_leader(SHARD));
+}
+
+/// The busy and the stolen percentage of a machine's time.
+type Load = (u32, u32);
+
+thread_local!(static MACHINES: Cell<[(Load, MachineTimes); 3]> = Cell::default());
+
+/// Each reading adds one tick of 150 ms.
+fn read_machine_times<const INDEX: usize>() -> Option<MachineTimes> {
+    let mut machines = MACHINES.get();
+    let ((busy_percent, stolen_percent), times) = &mut machines[INDEX];
+    let one_percent = Duration::from_micros(1500);
+    times.busy += one_percent * *busy_percent;
+    times.stolen += one_percent * *stolen_percent;
+    times.idle += one_percent * (100 - *busy_percent - *stolen_percent);
+    MACHINES.set(machines);
+    Some(machines[INDEX].1)
+}
+
+fn start_cluster_with_loads(loads: [Load; 3]) -> Cluster {
+    MACHINES.set(loads.map(|load| (load, MachineTimes::default())));
+    start_configured_cluster(3, |config| {
+        let readers = [read_machine_times::<0>, read_machine_times::<1>, read_machine_times::<2>];
+        config.machine_probes.read_machine_times = readers[config.node.0 as usize - 1];
+    })
+}
+
+#[test]
+fn a_leader_hands_over_if_much_more_of_its_work_is_stolen_than_of_a_followers() {
+    for (loads, expected_leader) in [
+        // Node 1 has a lighter load, and loses the same share of it as the leader.
+        ([(20, 20), (45, 45), (40, 4)], NodeId(3)),
+        ([(40, 0), (40, 12), (40, 0)], LEADER),
+        ([(20, 20), (45, 45), (30, 30)], LEADER),
+    ] {
+        let mut cluster = start_cluster_with_loads(loads);
+        let mut counter = start_load(&mut cluster);
+        counter.submit_increments(&mut cluster, 5000, CALL_INTERVAL);
+        counter.verify_increments(&mut cluster);
+        assert_eq!(cluster.get_leader(SHARD), Some(expected_leader), "loads={loads:?}");
+        assert_eq!(count_leader_changes(&cluster), u64::from(expected_leader != LEADER));
+    }
+}
+
+#[test]
+fn only_a_busy_leader_batches_appends_and_a_followers_stall_then_costs_about_three_commits() {
+    for stalling_node in [1, 3].map(NodeId) {
+        // A commit takes 2 ms.
+        for (busy_percent, expected_packet_counts, max_latency_us) in
+            [(20, 2000..2100, 3000), (50, 1000..1150, 6500)]
+        {
+            let mut cluster = start_cluster_with_loads([(0, 0), (busy_percent, 0), (0, 0)]);
+            let mut counter = Counter::deploy(&mut cluster, LEADER, SHARD, SHARD);
+            let [earlier_count, later_count] = [(); 2].map(|()| {
+                counter.submit_increments(&mut cluster, 1000, CALL_INTERVAL);
+                cluster.get_statuses()[&LEADER].counters.sent_packet_count
+            });
+            let packet_count = later_count - earlier_count;
+            stall_node_briefly(&mut cluster, &mut counter, stalling_node);
+            let latency = counter.verify_increments(&mut cluster).pop().unwrap();
+            assert!(
+                expected_packet_counts.contains(&packet_count)
+                    && latency.as_micros() <= max_latency_us,
+                "busy_percent={busy_percent} packet_count={packet_count} simulated latency={latency:?}"
+            );
+        }
+    }
 }

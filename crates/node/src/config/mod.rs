@@ -134,8 +134,8 @@ define_settings! {
     scrub_mib_per_s: NonZeroU16 = const { NonZeroU16::new(8).unwrap() },
     /// Convert an earlier release's store although some components are then suspended [default: false]
     suspend_old_modules [num_args = 0..=1, default_missing_value = "true"]: bool = false,
-    /// Least time between the appends to a replica that commits do not need [default: 0]
-    spare_append_delay_ms: u8 = 0,
+    /// Least time between the appends to a replica that commits do not need, on a busy machine [default: 40]
+    spare_append_delay_ms: u8 = 40,
     /// Seconds that a node is down before its replicas move to other nodes [default: 20]
     replacement_timeout_s: NonZeroU32 = const { NonZeroU32::new(20).unwrap() },
     /// Whether the control group has five voters where there are five nodes [default: true]

@@ -1,8 +1,8 @@
 //! Batches the appends to the voters that a commit does not need. See `journal/design/spare-voters.md`.
 //!
-//! The fastest followers that complete a majority get each append at once. The other, *spare*
-//! voters get at most one in each `spare_append_delay`, which costs one packet, one sync and one
-//! acknowledgement for all of its entries. Messages are only delayed, so safety does not depend on this.
+//! The fastest followers that complete a majority get each append at once. While the leader's machine
+//! is busy, the other, *spare* voters get at most one in each `spare_append_delay`, which costs one packet,
+//! one sync and one acknowledgement for all of its entries. Messages are only delayed, so safety does not depend on this.
 //!
 //! While an entry is *late*, having taken twice the usual time without committing, nothing is delayed.
 //! A spare voter whose acknowledgement overtakes another voter's takes that voter's role. So a stalled
@@ -134,6 +134,7 @@ impl Replica {
             < MAX_BATCH_BYTES.min(environment.config.max_message_bytes)
             && batched_count + entries.len() < MAX_BATCH_ENTRY_COUNT;
         let can_wait = batch.is_receiver_spare
+            && environment.machine_busy_percent >= environment.config.min_batching_busy_percent
             && is_small
             && !entries.is_empty()
             && environment.now < batch.due_time

@@ -136,7 +136,7 @@ fn replica_restarts_from_state_that_is_ahead_of_its_log() {
 
 fn start_batching_cluster() -> Cluster {
     let mut config = create_small_config();
-    config.spare_append_delay = std::time::Duration::from_millis(40);
+    config.min_batching_busy_percent = 0;
     let mut cluster = Cluster::new(1, 3, config);
     cluster.add_group(SHARD, create_node_set(1..=3));
     cluster.start_all_nodes();
