@@ -90,3 +90,7 @@ A trade passes its hub three times, and an entry there takes 6 to 14 ms instead 
 
 Which of these lower `lifecycle`'s latency at 10,000 trades/s, each by itself: handing leaderships away from steal time, batched appends to the third replica, and the hubs' relays, frame budget, threads, pipeline depth and sync pacing?
 And do the first two lower `settlement`'s tail? Only the full mesh of 80 machines gives a hub its real number of peers.
+
+## Third question
+
+Does automatic placement give default placement the figures of `near` at full size, how soon, and also with trades across markets and the loss of a machine?
