@@ -52,6 +52,7 @@ open bugs.
 - [A hub's packets, and bulk data on a link](design/fan-in.md)
 - [The kernel keeps no field in place](design/fields-in-place.md)
 - [Flows and credit](design/flows.md)
+- [Following a component that moves](design/following-moves.md)
 - [Forced recovery is decided once](design/forced-recovery.md)
 - [Format version 3 needs a stop of all nodes](design/format-version-3.md)
 - [Format versions, migration and the cluster version](design/format-versions.md)

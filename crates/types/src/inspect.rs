@@ -631,6 +631,8 @@ pub enum TraceGap {
     DeletedLogs { before_unix_us: u64 },
     /// The shard did not answer.
     UnavailableShard {},
+    /// A component was moving at this time. A concurrent search can miss or repeat its events.
+    Move { unix_us: u64 },
 }
 
 impl TraceEvent {

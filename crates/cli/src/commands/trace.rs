@@ -87,6 +87,9 @@ fn describe_gap(TraceRow { component, name, .. }: &TraceRow, gap: TraceGap) -> S
             "shard {shard} has deleted the logs of components that terminated before {}",
             format_time(before_unix_us)
         ),
+        TraceGap::Move { .. } => {
+            format!("shard {shard} took part in a move meanwhile; repeat the command")
+        }
         TraceGap::UnavailableShard {} => format!("shard {shard} did not answer"),
     }
 }

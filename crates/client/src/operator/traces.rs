@@ -11,12 +11,14 @@ use vatwork_types::{
 };
 
 use super::Operator;
-use crate::{Error, Result};
+use crate::{Error, Result, get_unix_time_us};
 
 /// For each request. It outlasts an election.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A trace does not record its start. It is assumed to be at most this long before its oldest event.
 const START_MARGIN_US: u64 = 60_000_000;
+/// Between this process and a node.
+const MAX_CLOCK_ERROR_US: u64 = 1_000_000;
 
 /// An event as the command line and the HTTP API show it.
 #[derive(Clone, Debug, Serialize)]
@@ -35,6 +37,7 @@ impl Operator {
         trace: TraceId,
     ) -> Result<Vec<(ComponentId, TraceEvent)>> {
         let shards = self.list_kernel_shards().await?;
+        let search_time_us = get_unix_time_us().saturating_sub(MAX_CLOCK_ERROR_US);
         let searches = shards.into_iter().map(|shard| self.search_trace(shard, trace));
         let mut events = try_join_all(searches).await?.concat();
         let oldest_time_us = events.iter().filter_map(|(_, event)| event.get_unix_time_us()).min();
@@ -44,6 +47,7 @@ impl Operator {
                 TraceGap::OverwrittenLog { before_unix_us }
                 | TraceGap::DeletedLogs { before_unix_us },
             ) => before_unix_us >= start_time_us,
+            TraceEvent::Incomplete(TraceGap::Move { unix_us }) => unix_us >= search_time_us,
             _ => true,
         });
         events.sort_by_key(|(_, event)| {

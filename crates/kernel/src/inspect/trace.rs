@@ -61,9 +61,20 @@ impl Kernel {
                 TraceEvent::Incomplete(TraceGap::DeletedLogs { before_unix_us }),
             ));
         }
+        if !search.is_page_full
+            && let Some(unix_us) = self.find_last_move_time()
+        {
+            events.push((HolderId::KERNEL, TraceEvent::Incomplete(TraceGap::Move { unix_us })));
+        }
         let events =
             events.into_iter().map(|(holder, event)| (self.get_component_id(holder), event));
         TracePage { events: events.collect(), cursor: search.is_page_full.then_some(search.cursor) }
+    }
+
+    /// When rows last left this shard, or the present if some may be in transit.
+    fn find_last_move_time(&self) -> Option<u64> {
+        let has_move = self.store.routes.iter().any(|(_, route)| !route.is_open());
+        has_move.then_some(self.now.unix_us).or(self.moves.last_export_unix_us)
     }
 }
 

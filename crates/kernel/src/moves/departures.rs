@@ -403,6 +403,7 @@ impl Kernel {
         let route = Route { state: RouteState::Held, ..self.store.routes.get_route(component) };
         self.store.set_route(component, route);
         self.moves.stopped.remove(&self.get_holder_id(component));
+        self.moves.last_export_unix_us = Some(self.now.unix_us);
         self.send_move_signal(route.host, component, MoveSignal::Handover);
     }
 

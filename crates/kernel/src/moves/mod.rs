@@ -111,6 +111,8 @@ pub struct Moves {
     images: image::Images,
     /// The components that begin no delivery.
     stopped: FxHashSet<HolderId>,
+    /// When this leader last finished an export.
+    pub last_export_unix_us: Option<u64>,
 }
 
 impl Moves {

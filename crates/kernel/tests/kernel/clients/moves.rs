@@ -77,26 +77,75 @@ fn barrier_runs_no_method_and_follows_the_earlier_deliveries() {
     client.audit_state();
 }
 
+/// Returns whether `shard` gives the final response to `request_id` without any frame from another one.
+fn is_answered_locally(client: &mut Client, shard: u32, request_id: u64) -> bool {
+    for _ in 0..10 {
+        client.run_slice(shard);
+        client.seal_batch(shard);
+        while client.commit_batch(shard) {}
+    }
+    client.find_final_response(request_id).is_some()
+}
+
 /// An answer in the held queue would let a later sequential message of another session overtake this one.
 #[test]
 fn message_to_a_held_target_is_acknowledged_only_in_its_inbox() {
-    for (round_count, shards) in (0..20).flat_map(|count| [(count, [2, 3]), (count, [3, 2])]) {
+    let mut is_held_in_destination = false;
+    for round_count in 0..30 {
         let mut client = Client::new(3);
         let (service, component) = spawn_component(&mut client, 2);
-        let [(mut sender, sender_root), (mut caller, caller_root)] =
-            shards.map(|shard| open_with_root(&mut client, shard, "desk", component));
-        (sender.options.is_sequential, caller.options.is_sequential) = (true, true);
+        client.call_method::<()>(service.admin, SUSPEND, NoArguments {});
+        for _ in 0..20 {
+            client.run_command(create_send(service.root, "echo", "x".repeat(100_000)));
+        }
+        let (mut process, root) = open_with_root(&mut client, 3, "desk", component);
+        client.run_until_idle();
         let move_request = client.submit_move(service.admin, 3, 5000);
+        while client.run_request(2, ShardRequest::GetGeneration(component))
+            != create_moved_refusal(3)
+        {}
         (0..round_count).for_each(|_| client.run_round());
-        let request_id = sender.send_command(&mut client, None, create_send(sender_root, "add", 1));
-        client.run_slice(shards[0]);
-        client.seal_batch(shards[0]);
-        while client.commit_batch(shards[0]) {}
+        process.options.is_sequential = true;
+        let request_id = process.send_command(&mut client, None, create_send(root, "add", 1));
+        let is_saved = is_answered_locally(&mut client, 3, request_id);
+        is_held_in_destination |=
+            matches!(client.responses[&request_id][..], [Response::Accepted { host: None, .. }]);
+        if is_saved {
+            let query = client.send_request(
+                3,
+                OPERATOR,
+                ShardRequest::Inspect(Query::Component { component }),
+            );
+            assert!(is_answered_locally(&mut client, 3, query));
+            let Response::Report(report) = client.wait_for_response(query) else {
+                panic!("round_count={round_count}")
+            };
+            assert!(
+                matches!(*report, Report::Component(details) if details.summary.queued_event_count == 21)
+            );
+        }
         client.wait_for_response(request_id);
-        let response = caller.run_command(&mut client, None, create_call(caller_root, "add", 10));
-        assert_eq!(response, create_total(11), "round_count={round_count} shards={shards:?}");
         client.wait_for_move(move_request).unwrap();
     }
+    assert!(is_held_in_destination);
+}
+
+#[test]
+fn trace_reports_a_move_in_its_source() {
+    let mut client = Client::new(2);
+    let service = client.spawn_service(2);
+    let has_gap = |client: &mut Client| {
+        let response = client.run_request(
+            2,
+            ShardRequest::Inspect(Query::Trace { trace: TraceId(7), cursor: Vec::new() }),
+        );
+        let Response::Report(report) = response else { panic!("response={response:?}") };
+        matches!(*report, Report::Trace(page) if matches!(page.events[..], [(_, TraceEvent::Incomplete(TraceGap::Move { .. }))]))
+    };
+    assert!(!has_gap(&mut client));
+    client.move_component(service.admin, 1).unwrap();
+    client.run_until_idle();
+    assert!(has_gap(&mut client));
 }
 
 #[test]
