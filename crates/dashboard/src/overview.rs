@@ -127,7 +127,8 @@ impl Sampler {
                 self.upgrades.start_query(&observer.operator, summary.shard, &statistics);
             }
         }
-        if self.upgrades.has_queries() {
+        // The cached names can be older than an upgrade's component.
+        if self.upgrades.has_queries() || self.upgrades.lacks_names() {
             observer.refresh_names();
         }
         let window_start_us = self.samples.front().map_or(0, |sample| sample.unix_time_us);

@@ -101,6 +101,10 @@ impl UpgradeTracker {
         }
     }
 
+    pub fn lacks_names(&self) -> bool {
+        self.upgrades.iter().any(|upgrade| upgrade.name.is_none())
+    }
+
     pub fn has_queries(&self) -> bool {
         !self.queries.is_empty()
     }

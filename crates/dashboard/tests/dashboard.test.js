@@ -134,6 +134,16 @@ describe("the dashboard", () => {
     await upgrades.filter({ hasText: /^counter .*failed/ }).waitFor();
   });
 
+  test("names an upgraded component that is newer than the cached names", async () => {
+    const { summary } = JSON.parse(await cluster.run("inspect", "counter", "--json"));
+    await openPage(`#/components/${summary.component}`);
+    await page.getByRole("heading", { name: "counter" }).waitFor();
+    await page.getByRole("link", { name: "Overview" }).click();
+    await cluster.run("deploy", "recent", "counter_v1.wasm");
+    await cluster.run("upgrade", "recent", "counter_v1.wasm", "--restart");
+    await getPanel("Upgrades").getByRole("link", { name: "recent" }).waitFor();
+  });
+
   test("finds a module by its name or whole hash, and keeps the search in the URL", async () => {
     const { summary, manifest } = JSON.parse(await cluster.run("inspect", "hub", "--json"));
     await openPage("#/components");
@@ -266,7 +276,10 @@ describe("the dashboard", () => {
       cluster.signalNode(1, "SIGCONT");
     }
     await page.getByRole("alert").waitFor({ state: "hidden" });
-    await page.waitForFunction(`/L[^M]*M/.test(document.querySelectorAll("path.secondary")[1].getAttribute("d"))`);
+    const line = getPanel("Throughput per second").locator("path.secondary");
+    for (const deadline = Date.now() + TIMEOUT_MS; !/L[^M]*M/.test(await line.getAttribute("d"));) {
+      assert.ok(Date.now() < deadline, "the line has no gap");
+    }
   });
 
   test("shows no figure that the unavailable shards have not reported", async () => {
