@@ -11,8 +11,8 @@ use serde::{
 
 use crate::description::Description;
 
-/// Also a valid `ModuleHash`.
-const SAMPLE_TEXT: &str = "0000000000000000000000000000000000000000000000000000000000000000";
+/// Also a valid `ModuleHash`, and a positive number.
+const SAMPLE_TEXT: &str = "0000000000000000000000000000000000000000000000000000000000000001";
 const MAX_PASS_COUNT: usize = 1_000_000;
 
 #[derive(Default)]
