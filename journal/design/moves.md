@@ -70,3 +70,18 @@ A shard without a route pays one test of an empty map for each location and each
 
 - A move needs the home and every member of the tree. If one is known to be silent, it is refused before the pause; otherwise it aborts after `max_pause_ms`, or 5 s at most.
 - A moved component's ordered timers, its monitors and the first import of a session depend on its home.
+- The records of its earlier calls stay in the former host, and so does the promise of a retried call, for all later attempts. By reading, a flush of watches then costs two to four
+  items for each such watch, instead of two for each callee's shard, because only the flush's own shard shares round trips. Moving the records was not tried: every resolver and proxy names their shard.
+
+## On 80 machines
+
+`settlement` at 25,000 messages/s with automatic placement, one run each, on the machines of [that profile](where-the-time-goes.md). The checker passed.
+
+| | |
+|---|---|
+| Moves until 99% of the messages were local, without trades across markets | 7,400 in 90 s, and 1,300 in the busiest 10 s |
+| Aborts | 13, all refusals by a loaded destination, so before any pause |
+| The hub's storm, whose rejections pass through the waiters' former hosts | 8.4 s, against 7 to 12 s without moves. The hub's CPU bounds both. |
+
+A starved machine aborts most moves. With a load average of 250 on 32 cores, where the median pause was 355 ms, 145 of 202 moves reached their 250 ms and aborted.
+

@@ -10,7 +10,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::services::ServiceError;
-use vatwork_types::{ComponentId, MonotonicTime, ShardId};
+use vatwork_types::{ComponentId, MonotonicTime, Now, ShardId};
 
 use super::{
     Arrival, MOVE_TASK, MoveSignal, image::ImageRequest, policy::MoveHint, requests::Requester,
@@ -117,7 +117,21 @@ impl Kernel {
         max_pause: Duration,
         hint: MoveHint,
     ) -> Result<(), ServiceError> {
-        self.begin_departure(component, destination, max_pause, Requester::Placement(hint))
+        self.begin_departure(component, destination, max_pause, Requester::Placement(Some(hint)))
+    }
+
+    /// Begins a move of `component`, if it is here, as automatic placement does but without its policy. For tests.
+    pub fn start_unrequested_move(
+        &mut self,
+        now: Now,
+        component: ComponentId,
+        destination: ShardId,
+        max_pause: Duration,
+    ) {
+        self.set_time(now);
+        if let Some(holder) = self.find_local_holder(component).filter(|_| self.has_epoch()) {
+            _ = self.begin_departure(holder, destination, max_pause, Requester::Placement(None));
+        }
     }
 
     pub(super) fn begin_departure(

@@ -20,12 +20,12 @@ use crate::{
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Requester {
     Admin { pin: bool },
-    Placement(MoveHint),
+    Placement(Option<MoveHint>),
 }
 
 impl Requester {
     pub fn find_hint(&self) -> Option<MoveHint> {
-        if let Self::Placement(hint) = self { Some(hint.clone()) } else { None }
+        if let Self::Placement(hint) = self { hint.clone() } else { None }
     }
 }
 

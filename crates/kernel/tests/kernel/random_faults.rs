@@ -28,6 +28,8 @@ struct Simulation {
     /// False while a shard lacks commits that the others have seen.
     is_consistent: bool,
     moves: Option<RandomMoves>,
+    /// The components that shards move by themselves.
+    placed_components: Vec<ComponentId>,
 }
 
 impl Simulation {
@@ -76,6 +78,7 @@ impl Simulation {
             commands: PendingCommands::default(),
             is_consistent: true,
             moves: None,
+            placed_components: Vec::new(),
         }
     }
 
@@ -130,6 +133,9 @@ impl Simulation {
     }
 
     fn run_random_step(&mut self) {
+        if let Some(moves) = &mut self.moves {
+            moves.start_unrequested_move(&mut self.client, &self.placed_components);
+        }
         if let Some(moves) = &mut self.moves
             && let Some((_, command)) = moves.choose_move(&self.components)
         {
@@ -308,6 +314,26 @@ fn random_programs_keep_every_guarantee_while_components_move() {
         simulation.check_teardown();
         simulation.check_no_refusals();
         move_count += count_completed_moves(&simulation.client);
+    }
+    check_move_count(move_count);
+}
+
+#[test]
+fn admin_requests_keep_every_guarantee_while_shards_move_their_components() {
+    let mut move_count = 0;
+    for seed in list_seeds() {
+        println!("seed={seed}");
+        let mut simulation = Simulation::with_moves(seed);
+        let Simulation { client, components, placed_components, .. } = &mut simulation;
+        placed_components
+            .extend(components.iter().map(|component| client.identify_owner(component.root)));
+        simulation.run_random_steps(8000);
+        simulation.check_progress();
+        simulation.check_teardown();
+        simulation.check_no_refusals();
+        move_count += (1..=SHARD_COUNT)
+            .map(|shard| simulation.client.get_statistics(shard).move_count as usize)
+            .sum::<usize>();
     }
     check_move_count(move_count);
 }

@@ -1,12 +1,14 @@
 //! The moves of the random tests. They have a generator of their own, so a seed chooses the same programs without them.
 
+use std::time::Duration;
+
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use vatwork_abi::{
     codec::{Slot, decode_value},
     services::*,
 };
-use vatwork_types::{request::Response, session::Command};
+use vatwork_types::{ComponentId, ShardId, request::Response, session::Command};
 
 use crate::{random_faults::list_seeds, support::*};
 
@@ -22,6 +24,19 @@ impl RandomMoves {
         let mut random = ChaCha8Rng::seed_from_u64(!seed);
         let probability = max_probability / [1.0, 2.0, 8.0].choose(&mut random).unwrap();
         Self { random, probability, shard_count }
+    }
+
+    /// Perhaps lets the host of one of `components` begin a move that no request waits for.
+    pub fn start_unrequested_move(&mut self, cluster: &mut Cluster, components: &[ComponentId]) {
+        if let Some(&component) = components.choose(&mut self.random)
+            && self.random.random_bool(4.0 * self.probability)
+        {
+            let destination = ShardId(self.random.random_range(1..=self.shard_count));
+            let max_pause = Duration::from_millis(*[50, 2000].choose(&mut self.random).unwrap());
+            for shard in cluster.shards.values_mut() {
+                shard.kernel.start_unrequested_move(cluster.now, component, destination, max_pause);
+            }
+        }
     }
 
     /// Returns an index of `components`, and the command that moves it.
