@@ -199,21 +199,42 @@ fn every_documented_operation_exists_and_requires_a_token() {
         HttpClient { token: "vw_wrong".into(), ..HttpClient::new(&cluster, 1) };
     let (_, document) = client.send_request("GET", "openapi.yaml", &[]);
     let sections: Vec<_> = document.split("\n  /v1/").skip(1).collect();
-    assert_eq!(sections.len(), 14);
+    let (module_file, module) =
+        (format!("@{}", cluster.write_file("empty.wasm", b"\0asm\x01\0\0\0")), "0".repeat(64));
+    let (plan, tag) = (
+        json!({"module": module, "labels": {"a": "b"}}).to_string(),
+        json!({"module": module}).to_string(),
+    );
+    let mut operation_count = 0;
     for section in sections {
         let (template, definition) = section.split_once(":\n").unwrap();
-        let method = ["get", "post", "delete"]
-            .into_iter()
-            .find(|method| definition.contains(&format!("    {method}:\n")));
-        let (method, path) = (method.unwrap().to_uppercase(), template.replace(['{', '}'], ""));
-        assert_eq!(unauthenticated_client.send_request(&method, &path, &[]).0, 401);
+        let path = ["{rollout}", "{trace}", "{token}"]
+            .iter()
+            .fold(template.to_owned(), |path, id| path.replace(id, "1"));
+        let path = path.replace(['{', '}'], "");
         let expected_status = match path.split_once('/') {
-            None => 200,
-            Some(("components", _)) => 403,
-            Some(_) => 400,
+            None if path == "sessions" => 200,
+            Some(("sessions", _)) => 400,
+            _ => 403,
         };
-        assert_eq!(client.send_request(&method, &path, &[]).0, expected_status, "{method} {path}");
+        let methods = ["get", "post", "put", "delete"].into_iter();
+        for method in methods.filter(|method| definition.contains(&format!("    {method}:\n"))) {
+            let method = method.to_uppercase();
+            assert_eq!(unauthenticated_client.send_request(&method, &path, &[]).0, 401);
+            // These read their bodies before they check the grant.
+            let options = match (method.as_str(), path.as_str()) {
+                ("POST", "modules") => &["--data-binary", &module_file][..],
+                ("POST", "rollouts" | "rollouts/dry-run" | "rollouts/shadow") => &["-d", &plan],
+                ("PUT", _) => &["-d", &tag],
+                _ => &[],
+            };
+            let (status, body) = client.send_request(&method, &path, options);
+            assert_eq!(status, expected_status, "{method} {path}: {body}");
+            operation_count += 1;
+        }
     }
+    assert_eq!(operation_count, document.matches("operationId:").count());
+    assert!(operation_count >= 36, "operation_count={operation_count}");
 }
 
 #[test]
