@@ -91,6 +91,9 @@ by a scan while the component still runs, and can then still answer `PauseTooLon
 
 The profile is flat. With the real store, six replicas' writes cost several times the kernel's work, so 4,096 or more elements are removed by one range deletion.
 
+**A wrong guess:** that the measured window for bulk data, which starts at 64 KiB, spreads 1 MiB over 16 commits. Exempting an image's first mebibyte from it changed nothing in the kernel's tests (7 rounds, against 3
+for a small image). On two overloaded three-node clusters, in alternation, the median of 18 pauses was 47 against 52 ms for 8,192 elements, and 41 against 38 ms for one record of 1 MB. It was not kept.
+
 ## Tests
 
 `tests/kernel/images/` crashes either leader, changes references or settles a promise in each round of a move. Each of these omissions fails it: the offset of epochs, the merge of the destination's counts,

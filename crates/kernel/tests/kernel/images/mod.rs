@@ -406,3 +406,32 @@ fn pause_is_estimated_from_the_followers_of_one_promise_and_of_many() {
         assert_eq!(count_rows(&mut client, "watchers"), 0);
     }
 }
+
+#[test]
+fn module_that_is_deleted_between_the_offer_and_the_image_is_stored_again() {
+    let mut client = Client::new(3);
+    let module = register_ledger(&mut client);
+    let ledger: Spawned = from_value(&client.try_spawn(2, module, ()).unwrap());
+    client.run_until_idle();
+    // The hold does not reach the session's shard.
+    client.broken_links.insert((2, 1));
+    let request_id = client.submit_move(ledger.admin, 3, 5000);
+    client.run_for(Duration::from_millis(50));
+    let has_module = |client: &mut Client| {
+        let state = StateHandle(client.get_shard(3).state.clone());
+        vatwork_kernel::read_stored_module(&state, module).is_some()
+    };
+    assert!(has_module(&mut client));
+    for _ in 0..33 {
+        let [other] = spawn_ledgers(&mut client, [3]);
+        client.call_method::<()>(other.admin, TERMINATE, TerminateArguments { reason: "".into() });
+    }
+    assert!(!has_module(&mut client));
+    client.broken_links.clear();
+    client.wait_for_move(request_id).unwrap();
+    client.run_until_idle();
+    client.is_registry_down = true;
+    client.restart_leader(3);
+    assert_eq!(client.call_method::<u64>(ledger.root, "add", 2), 2);
+    client.audit_state();
+}
