@@ -13,6 +13,9 @@ and the driver continues them across changes of leader.
 CPU time is the kernel's estimate from fuel and syscalls. The scheduler's clock was rejected: one preemption of 10 ms outweighs a thousand deliveries, and
 the canaries run on other machines than their baseline. The estimate misses what costs time but no fuel, such as cache misses in the guest.
 
+Counting reads no clock and writes no row. A loop over the two meters alone, with five methods and random components, took 49 to 62 ns for each delivery
+with 2,000 components in a shard, and 318 to 378 ns with 100,000, where each is a cache miss. A delivery takes 2,400 ns in the sandbox alone.
+
 ## The test
 
 | Option | Why not |

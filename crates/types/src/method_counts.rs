@@ -22,6 +22,7 @@ pub struct MethodCounts {
 impl MethodCounts {
     pub const LOGARITHM_UNIT: f64 = 1.0 / 16.0;
 
+    #[inline]
     pub fn from_delivery(has_failed: bool, cpu_ns: u64) -> Self {
         // The exponent and the first four bits of the mantissa approximate the logarithm.
         let logarithm = u64::from((cpu_ns.max(1) as f32).to_bits() >> 19) - (127 << 4);
@@ -51,6 +52,7 @@ impl MethodCounts {
 }
 
 impl AddAssign for MethodCounts {
+    #[inline]
     fn add_assign(&mut self, other: Self) {
         self.delivery_count += other.delivery_count;
         self.failure_count += other.failure_count;

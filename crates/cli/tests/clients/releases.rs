@@ -197,7 +197,14 @@ fn each_stage_awaits_its_promotion_over_http() {
     });
     assert_eq!(http.post_json("rollouts/dry-run", plan.clone(), 200)["upgradable_count"], 20);
     http.post_json("rollouts", json!({"module": module, "label": "tier=a"}), 400);
-    assert_eq!(http.post_json("rollouts", plan, 200)["id"], 1);
+    for _ in 0..2 {
+        let (_, rollout) = http.send_request(
+            "POST",
+            "rollouts",
+            &["-H", "Idempotency-Key: week-7", "-d", &plan.to_string()],
+        );
+        assert_contains(&rollout, r#""id":1,"#);
+    }
     for upgraded_count in [2, 10] {
         assert_contains(&cluster.run("rollout watch 1"), "Rollout 1 awaiting promotion");
         assert_eq!(count_versions(&cluster)[1], upgraded_count);

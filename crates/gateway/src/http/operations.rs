@@ -17,7 +17,7 @@ use serde_json::json;
 use vatwork_abi::services::{MoveArguments, SkipArguments};
 use vatwork_api::token::generate_token;
 use vatwork_client::{Error, Operator};
-use vatwork_types::{ComponentId, TokenId, TraceId, cluster_map::Grant, control::ClientChoice};
+use vatwork_types::{TokenId, TraceId, cluster_map::Grant, control::ClientChoice};
 
 use super::{
     ApiError,
@@ -58,18 +58,11 @@ impl<T: std::str::FromStr<Err: std::fmt::Display>> FromRequestParts<Gateway> for
     }
 }
 
-async fn create_operator(context: &Context) -> ApiResult<Operator> {
+pub(super) async fn create_operator(context: &Context) -> ApiResult<Operator> {
     if context.idempotency_key.is_some() {
         return Err(ApiError::from_invalid_input("this path does not use an Idempotency-Key"));
     }
     Ok(Operator::new(&context.get_local_client().await?.client))
-}
-
-async fn resolve_component(operator: &Operator, name_or_id: &str) -> ApiResult<ComponentId> {
-    match name_or_id.parse() {
-        Ok(component) => Ok(component),
-        Err(_) => Ok(operator.get_client().resolve_name(name_or_id).await?),
-    }
 }
 
 /// An empty body stands for `{}`.
@@ -83,7 +76,7 @@ async fn read_state(
     Head(context, name): Head<String>,
 ) -> ApiResult {
     let operator = create_operator(&context).await?;
-    let component = resolve_component(&operator, &name).await?;
+    let component = operator.resolve_component(&name).await?;
     Ok(Json(operator.read_state(component, cursor.unwrap_or_default()).await?).into_response())
 }
 
@@ -92,7 +85,7 @@ async fn read_queue(
     Head(context, name): Head<String>,
 ) -> ApiResult {
     let operator = create_operator(&context).await?;
-    let component = resolve_component(&operator, &name).await?;
+    let component = operator.resolve_component(&name).await?;
     Ok(Json(operator.read_queue(component, cursor.unwrap_or_default()).await?).into_response())
 }
 
@@ -111,7 +104,7 @@ async fn resume_component(Head(context, name): Head<String>, body: Bytes) -> Api
         return Err(ApiError::from_invalid_input("trap requires \"skip\": true"));
     }
     let operator = create_operator(&context).await?;
-    let component = resolve_component(&operator, &name).await?;
+    let component = operator.resolve_component(&name).await?;
     let result =
         operator.resume_and_observe(component, skip.then_some(SkipArguments { trap })).await;
     finish_admin_request(&operator, result).await
@@ -129,7 +122,7 @@ async fn move_component(Head(context, name): Head<String>, body: Bytes) -> ApiRe
     context.caller.check_operator()?;
     let MoveBody { shard, max_pause_ms, pin } = parse_body(&body)?;
     let operator = create_operator(&context).await?;
-    let component = resolve_component(&operator, &name).await?;
+    let component = operator.resolve_component(&name).await?;
     let arguments = MoveArguments { shard, max_pause_ms, pin: pin.unwrap_or(true) };
     finish_admin_request(&operator, operator.move_component(component, arguments).await).await
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
 use vatwork_abi::{LocalName, ModuleHash, codec::NoArguments, limits::MAX_MODULE_BYTES};
 use vatwork_api::json::parse_json;
-use vatwork_client::{Operator, generate_key};
+use vatwork_client::generate_key;
 use vatwork_types::{
     RolloutId,
     control::ControlRequest,
@@ -22,7 +22,8 @@ use vatwork_types::{
 
 use super::{
     ApiError,
-    message::{ApiResult, Context, Head, JsonText},
+    message::{ApiResult, Head, JsonText},
+    operations::create_operator,
 };
 use crate::Gateway;
 
@@ -42,10 +43,6 @@ pub(super) fn build_routes() -> Router<Gateway> {
         .route("/v1/rollouts/{rollout}/abort", post(abort_rollout))
         .route("/v1/tags", get(list_tags))
         .route("/v1/tags/{tag}", put(set_tag).delete(delete_tag))
-}
-
-async fn create_operator(context: &Context) -> ApiResult<Operator> {
-    Ok(Operator::new(&context.get_local_client().await?.client))
 }
 
 fn render_json(value: impl Serialize) -> ApiResult {
@@ -78,8 +75,8 @@ async fn upload_module(Head(context, ()): Head<()>, wasm: Bytes) -> ApiResult {
     render_json(json!({"module": create_operator(&context).await?.upload_module(wasm).await?}))
 }
 
-async fn start_rollout(Head(context, ()): Head<()>, body: Bytes) -> ApiResult {
-    let key = context.idempotency_key.clone().unwrap_or_else(generate_key);
+async fn start_rollout(Head(mut context, ()): Head<()>, body: Bytes) -> ApiResult {
+    let key = context.idempotency_key.take().unwrap_or_else(generate_key);
     let request = RolloutRequest::Start { key, plan: parse_plan(&body)? };
     render_json(create_operator(&context).await?.request_rollout(request).await?)
 }
