@@ -70,8 +70,21 @@ A shard without a route pays one test of an empty map for each location and each
 
 - A move needs the home and every member of the tree. If one is known to be silent, it is refused before the pause; otherwise it aborts after `max_pause_ms`, or 5 s at most.
 - A moved component's ordered timers, its monitors and the first import of a session depend on its home.
-- The records of its earlier calls stay in the former host, and so does the promise of a retried call, for all later attempts. By reading, a flush of watches then costs two to four
-  items for each such watch, instead of two for each callee's shard, because only the flush's own shard shares round trips. Moving the records was not tried: every resolver and proxy names their shard.
+- The records of its earlier calls stay in the former host, and so does the promise of a retried call, for all later attempts. A flush of watches then needs that shard too.
+
+## Probes from a former host
+
+Only the shard that runs a flush could share round trips between probes. On 80 machines, a contract with 200 moved waiters of 80 watches each terminated. Their shard was saturated for 0.4 to 0.8 s,
+and plain calls waited up to 3.2 s, against 0.25 s for waiters that had never moved.
+
+| Option | Verdict |
+|---|---|
+| Give the probes one share of the thread | Not built. It hides the work from other calls, and delays the proofs. |
+| Move the records with the component | Not built. Every resolver and proxy names their shard. |
+| One item carries up to 128 promises and the round trips that it has made | Built. A timer of a component with 60 plain and 60 retried calls pending took 484 items, and now takes 8, as with one of each. |
+
+A group only ever answers `Undecided`. Everything else continues as a single probe, so back-off, growing chains and monitors have no second implementation. The stall was not measured again.
+The random oracle did not notice a group that skipped its round trips, so a test with a fixed schedule checks that.
 
 ## On 80 machines
 

@@ -100,6 +100,7 @@ pub enum Item {
     /// Rows of a component that moves to the receiver.
     Image(Box<crate::moves::image::Page>),
     OneWayFailure(Box<crate::delivery::one_way_results::OneWayFailure>),
+    ProbeGroup(Box<crate::ordering::probe_groups::ProbeGroup>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -184,6 +184,7 @@ impl Kernel {
             Item::Probe(promise, probe) => self.deliver_probe(promise, probe),
             Item::CycleSearch(search) => self.queue_garbage(Garbage::CycleSearch(search)),
             Item::WatchProbe(_)
+            | Item::ProbeGroup(_)
             | Item::ProbesLost
             | Item::Tree(..)
             | Item::Round(_)

@@ -117,6 +117,7 @@ impl Kernel {
             | Item::Backlog(_)
             | Item::Confirmation(..) => Ok(()),
             Item::Image(page) => self.validate_page(peer, page),
+            Item::ProbeGroup(group) => self.validate_shard(group.get_destination()),
             Item::WatchProbe(probe) => self.validate_shard(probe.get_destination()),
             Item::Location(promise, _) | Item::Probe(promise, _) => {
                 self.validate_resolvable(*promise)

@@ -25,6 +25,7 @@ impl Kernel {
     pub(crate) fn receive_ordering_item(&mut self, peer: ShardId, item: Item) {
         match item {
             Item::WatchProbe(probe) => self.advance_probe(probe),
+            Item::ProbeGroup(group) => self.advance_probe_group(group),
             Item::ProbesLost => self.repeat_probes(),
             Item::Tree(component, change) => self.receive_tree_change(peer, component, change),
             Item::Round(signal) => self.receive_round_signal(peer, signal),

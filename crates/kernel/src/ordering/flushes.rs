@@ -16,12 +16,13 @@ use serde::{Deserialize, Serialize};
 use vatwork_types::{MonotonicTime, ShardId};
 
 use super::{
+    probe_groups::ProbeGroup,
     probes::{Answer, RoundTrip, WatchProbe},
     watches::WatchKey,
 };
 use crate::{
     Kernel,
-    identity::{HolderId, PromiseId},
+    identity::{HolderId, PromiseId, Sender},
     promises::settlements::find_upgraded_component,
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
@@ -128,6 +129,8 @@ struct Flush {
     /// The round trips from the records in this shard, each with the further elements of `awaited` whose probes
     /// wait for it. `None` once it has ended.
     round_trips: BTreeMap<RoundTrip, Option<Vec<PromiseId>>>,
+    /// By the shard of their records, the elements of `awaited` that are about to be probed as a group.
+    groups: BTreeMap<ShardId, Vec<PromiseId>>,
 }
 
 #[derive(Default)]
@@ -282,6 +285,16 @@ impl Kernel {
         if let Some(&(_, promise)) = flush.probe_times.first().filter(|(time, _)| *time <= now) {
             flush.probe_times.pop_first();
             self.probe_promise(component, kind, promise);
+        } else if let Some((_, promises)) = flush.groups.pop_first() {
+            let id = flush.id;
+            for page in promises.chunks(PAGE_LENGTH) {
+                self.advance_probe_group(ProbeGroup::new(
+                    self.get_sender(component),
+                    self.shard,
+                    id,
+                    page,
+                ));
+            }
         } else if !matches!(flush.cursor, Cursor::End) && flush.awaited.len() < MAX_AWAITED_COUNT {
             self.visit_next_promises(component, kind);
         } else if flush.awaited.is_empty() {
@@ -309,10 +322,10 @@ impl Kernel {
         flushes.flush_count += 1;
         let id = FlushId { kind, epoch: self.names.get_epoch(), number: flushes.flush_count };
         let ticket = flushes.requested.remove(&key).expect("flush is requested");
-        let (awaited, probe_times, round_trips) = Default::default();
+        let (awaited, probe_times, round_trips, groups) = Default::default();
         flushes
             .running
-            .insert(key, Flush { id, ticket, cursor, awaited, probe_times, round_trips });
+            .insert(key, Flush { id, ticket, cursor, awaited, probe_times, round_trips, groups });
         true
     }
 
@@ -370,11 +383,17 @@ impl Kernel {
     /// Does nothing unless the running flush still awaits `promise`.
     fn probe_promise(&mut self, component: HolderId, kind: FlushKind, promise: PromiseId) {
         let owner = self.get_sender(component);
+        let joins_group =
+            promise.shard != self.shard && !promise.is_monitor && self.may_have_moved(component);
         let flush = self.ordering.flushes.running.get_mut(&(component, kind)).expect("flush runs");
         let Some(state) = flush.awaited.get_mut(&promise) else { return };
         let is_served = kind == FlushKind::Dependencies
             && self.store.get(DependencyKey(component, promise)).is_none();
         match self.store.get(PromiseKey(promise)).filter(|_| !is_served) {
+            Some(row) if row.outcome.is_none() && joins_group && state.returned_probe.is_none() => {
+                state.probed_shard = Some(promise.shard);
+                flush.groups.entry(promise.shard).or_default().push(promise);
+            }
             Some(row) if row.outcome.is_none() => {
                 let mut probe = state
                     .returned_probe
@@ -409,12 +428,41 @@ impl Kernel {
         }
     }
 
-    /// The component and the flush that `probe` belongs to, if that runs in this shard.
+    /// The component `owner` and its flush `id`, if that runs and this shard is `host`.
+    fn find_flush(
+        &mut self,
+        owner: Sender,
+        host: ShardId,
+        id: FlushId,
+    ) -> Option<(HolderId, &mut Flush)> {
+        let component = self.find_local_component(owner).filter(|_| host == self.shard)?;
+        let flush = self.ordering.flushes.running.get_mut(&(component, id.kind))?;
+        (flush.id == id).then_some((component, flush))
+    }
+
     fn find_probing_flush(&mut self, probe: &WatchProbe) -> Option<(HolderId, &mut Flush)> {
-        let component =
-            self.find_local_component(probe.owner).filter(|_| probe.host == self.shard)?;
-        let flush = self.ordering.flushes.running.get_mut(&(component, probe.flush.kind))?;
-        (flush.id == probe.flush).then_some((component, flush))
+        self.find_flush(probe.owner, probe.host, probe.flush)
+    }
+
+    /// Clears the undecided promises of `group`, and lets a probe continue where it has left each other one.
+    pub(super) fn receive_group_answer(&mut self, group: &ProbeGroup) {
+        let now = self.now.monotonic;
+        for &(promise, reached) in &group.promises {
+            let Some((component, flush)) = self.find_flush(group.owner, group.host, group.flush)
+            else {
+                return;
+            };
+            match (flush.awaited.get_mut(&promise), reached) {
+                (Some(state), Some(reached)) => {
+                    let mut probe = WatchProbe::new(group.owner, group.host, group.flush, promise);
+                    probe.move_to(reached);
+                    state.returned_probe = Some(probe);
+                    flush.probe_times.insert((now, promise));
+                    self.wake_task(get_flush_task(component));
+                }
+                _ => self.clear_promise(component, group.flush.kind, promise),
+            }
+        }
     }
 
     /// `probe` is about to leave this shard.

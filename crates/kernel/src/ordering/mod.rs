@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `dispatch` | Passes items, tasks and terminations to the modules below. |
 //! | [`locations`] | Where the resolver of each unsettled promise is. |
-//! | [`probes`] | Finds out whether a promise is decided. |
+//! | [`probes`], [`probe_groups`] | Finds out whether a promise is decided. |
 //! | `watches` | Indexes a component's unserved watches and incomplete joins. |
 //! | [`flushes`] | Probes each promise that a component awaits. |
 //! | [`exits`] | What a terminated component flushes, and whether its proof is private. |
@@ -23,6 +23,7 @@ pub mod exits;
 pub mod flushes;
 pub mod held_results;
 pub mod locations;
+pub mod probe_groups;
 pub mod probes;
 pub mod proofs;
 pub mod reference_tree;

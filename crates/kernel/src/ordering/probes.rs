@@ -39,6 +39,21 @@ pub(super) struct RoundTrip {
     creator: HolderId,
 }
 
+impl RoundTrip {
+    /// The flows that its return follows.
+    pub(super) fn get_destination(self) -> Destination {
+        Destination::Results(self.creator)
+    }
+}
+
+/// What the record of a promise other than a monitor tells a flush.
+pub(super) enum RecordState {
+    Undecided,
+    Decided,
+    HeldIn(RoundTrip),
+    WaitsFor(PromiseId),
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum Leg {
     /// To the record of `current`.
@@ -110,7 +125,7 @@ impl WatchProbe {
         self.leg = Leg::Record;
     }
 
-    fn move_to(&mut self, promise: PromiseId) {
+    pub(super) fn move_to(&mut self, promise: PromiseId) {
         self.current = promise;
         self.passed_shards.clear();
     }
@@ -138,8 +153,7 @@ impl Kernel {
                 Leg::Holder(trip) if probe.current.shard == self.shard => Leg::Return(trip),
                 Leg::Holder(trip) => {
                     probe.leg = Leg::Return(trip);
-                    let (peer, destination) =
-                        (probe.current.shard, Destination::Results(trip.creator));
+                    let (peer, destination) = (probe.current.shard, trip.get_destination());
                     return self.send_behind_flows(peer, destination, Item::WatchProbe(probe));
                 }
                 Leg::Return(trip) => {
@@ -164,9 +178,27 @@ impl Kernel {
         self.send_item(probe.get_destination(), Item::WatchProbe(probe));
     }
 
+    pub(super) fn read_record_state(&mut self, promise: PromiseId, flush: FlushId) -> RecordState {
+        self.store.add_cost(RECORD_COST_NS);
+        let Some(row) = self.store.get(PromiseKey(promise)) else { return RecordState::Decided };
+        // The rejections of an upgrade are paced by deliveries, so a suspension could withhold them.
+        if row.outcome.is_some() && find_upgraded_component(row).is_none() {
+            return RecordState::Decided;
+        }
+        if row.outcome.is_some() || flush.stops_at_records() {
+            return RecordState::Undecided;
+        }
+        let creator = row.creator.unwrap_or(HolderId::KERNEL);
+        match self.find_location(promise) {
+            None => RecordState::Decided,
+            Some(Location::HeldIn(shard)) if shard == self.shard => RecordState::Undecided,
+            Some(Location::HeldIn(shard)) => RecordState::HeldIn(RoundTrip { shard, creator }),
+            Some(Location::WaitsFor(next)) => RecordState::WaitsFor(next),
+        }
+    }
+
     /// Returns the next leg of a probe that is at the record of its `current` promise.
     fn examine_record(&mut self, probe: &mut WatchProbe) -> Leg {
-        self.store.add_cost(RECORD_COST_NS);
         let promise = probe.current;
         let answer =
             |is_decided| Leg::Answer(if is_decided { Answer::Decided } else { Answer::Undecided });
@@ -185,27 +217,17 @@ impl Kernel {
                 is_decided => answer(is_decided),
             };
         }
-        let Some(row) = self.store.get(PromiseKey(promise)) else { return answer(true) };
-        if row.outcome.is_some() {
-            // The rejections of an upgrade are paced by deliveries, so a suspension could withhold them.
-            return answer(find_upgraded_component(row).is_none());
-        }
-        if probe.flush.stops_at_records() {
-            return answer(false);
-        }
-        let creator = row.creator.unwrap_or(HolderId::KERNEL);
-        match self.find_location(promise) {
-            None => answer(true),
-            Some(Location::HeldIn(shard))
-                if shard == self.shard || probe.passed_shards.contains(&shard) =>
+        match self.read_record_state(promise, probe.flush) {
+            RecordState::Undecided => answer(false),
+            RecordState::Decided => answer(true),
+            RecordState::HeldIn(trip)
+                if probe.passed_shards.contains(&trip.shard)
+                    || self.has_round_trip_ended(probe, trip) =>
             {
                 answer(false)
             }
-            Some(Location::HeldIn(shard)) => match (RoundTrip { shard, creator }) {
-                trip if self.has_round_trip_ended(probe, trip) => answer(false),
-                trip => Leg::Holder(trip),
-            },
-            Some(Location::WaitsFor(next)) => {
+            RecordState::HeldIn(trip) => Leg::Holder(trip),
+            RecordState::WaitsFor(next) => {
                 probe.hop_count = probe.hop_count.saturating_add(1);
                 if probe.hop_count.is_power_of_two()
                     && probe.find_newest_promise(self.shard).is_none()

@@ -317,3 +317,34 @@ fn follower_gets_the_rejection_of_an_upgrade_that_happens_during_its_move() {
         );
     }
 }
+
+/// There are more callees' shards than one group of probes visits.
+#[test]
+fn timer_of_a_moved_caller_follows_each_result_on_its_way_to_the_former_host() {
+    for (payer_index, is_retried) in (0..6).flat_map(|index| [(index, false), (index, true)]) {
+        let mut scenario = Scenario::for_moves(9);
+        let (escrow, callees) =
+            (scenario.escrow, [4, 5, 6, 7, 8, 9].map(|shard| scenario.spawn_peer(shard)));
+        for callee in callees {
+            if is_retried {
+                let [promise]: [Slot; 1] =
+                    scenario.client.call_method(escrow.root, "call_with_retry", callee.root);
+                scenario.call(escrow.root, "watch", (promise, RESULT..RESULT + 1));
+            } else {
+                scenario.call(escrow.root, "call_and_watch", (callee.root, RESULT));
+            }
+        }
+        scenario.client.move_component(escrow.admin, 3).unwrap();
+        scenario.client.run_until_idle();
+        scenario.client.broken_links.insert((4 + payer_index as u32, 2));
+        scenario.call(callees[payer_index].root, "resolve", ());
+        scenario.set_timer(Duration::from_millis(10));
+        scenario.client.run_for(Duration::from_secs(2));
+        scenario.client.broken_links.clear();
+        assert_eq!(
+            scenario.read_labels(),
+            [RESULT, TIMER],
+            "payer_index={payer_index} is_retried={is_retried}"
+        );
+    }
+}

@@ -51,3 +51,28 @@ fn frames_grow_with_the_members_of_the_tree_and_the_pause_does_not() {
     });
     assert_eq!(costs, [(4, 84), (4, 224)]);
 }
+
+#[test]
+fn flush_of_a_moved_component_needs_one_item_for_all_its_watches_in_a_former_host() {
+    let item_counts = [1, 60].map(|call_count| {
+        let mut scenario = Scenario::for_moves(4);
+        let (escrow, hub) = (scenario.escrow, scenario.client.spawn_service(4));
+        scenario.call(hub.admin, SUSPEND, ());
+        for label in 0..call_count {
+            scenario.call(escrow.root, "call_and_watch", (hub.root, label));
+            scenario.call(escrow.root, "call_with_retry", hub.root);
+        }
+        scenario.client.move_component(escrow.admin, 3).unwrap();
+        scenario.client.run_until_idle_for(TREE_IDLE_TIME);
+        scenario.set_timer(Duration::from_millis(10));
+        let mut item_count = 0;
+        scenario.client.run_until(|cluster| {
+            for (_, _, frame) in &cluster.frames {
+                vatwork_kernel::edit_frame_items(frame, |items| item_count += items.len());
+            }
+            cluster.get_statistics(3).notification_count == 1
+        });
+        item_count
+    });
+    assert_eq!(item_counts[0], item_counts[1]);
+}
