@@ -31,3 +31,27 @@ Models that had not written the replacements compared them with the originals, m
 `one_way_result_from_release_0_2` and `unchecked_upgrade --swap` now pass because they assert the existing behaviour, which the manual states. Neither is a fix.
 
 `endless_and_multiplying_retries_add_a_few_rows_a_second_at_most` allows a third more rows, and hides no regression: release 0.3 also has four rows for each loop (493 in each of four tables).
+
+## Five control voters
+
+| Coverage | What is missing | State |
+|---|---|---|
+| Resizing the control group under faults | The audit scenario that changes the replica count with a leader's fault at each step now leaves the control group at five voters. The scripted resize, `control_group_has_five_voters_while_five_nodes_work`, has no replication. | Open. |
+| `replace-shards` and `random_recoveries` | Both run only with the fourth and fifth voters off, as above. | Open. |
+| A refused import under a [lagging map](import-with-a-lagging-map.md) | No scripted test shows that it opens no channel, and gives no false `NotFound`. Simulator seed 20227 found one. | Open. |
+
+## Rollouts driven by the cluster, and moves
+
+A model that wrote none of the changes read the diff of each existing test, without running them. It found only these less strict.
+
+| Test | What it no longer checks | State |
+|---|---|---|
+| `operator/lost_shard_hides_rollout_traps --unchecked` | That a lost canary halts the rollout. The driver outlives the command, so it halts at the first trap, before the loss. No other test reaches the halt for `loss_count` alone. | Open. |
+| `operator/skipped_target_hides_traps`, deleted | That new traps halt a rollout after `resume --force` has accepted those of a terminated canary. `unrecorded_upgrade_of_a_terminated_target_is_not_skipped` is older, and causes no trap. | Open. |
+| `operator/batch_starts_after_abort`, deleted | That no component is upgraded after an abort. Its replacement shows that the controller refuses `BeginBatch`, but no test counts a real driver's upgrades after an abort between batches. | Open. |
+| The controller's `request_rollout` | That a resend gets the same answer. It compares only the stored rollouts, also for an operator's commands, so a resent abort or promotion may be refused unnoticed. | Open. |
+| The simulator's rollout | That a valid request is never refused. Any step or command may now get `Conflict`, not only an abort. | Follows from `BeginBatch`, but is wider than it needs. |
+| `known/rollout_from_old_module_is_refused` | That the command of 0.3 works unchanged. It needs `--allow-irreversible`. | A documented break. |
+| `a_stalling_follower_delays_no_call_and_is_not_chosen_as_the_successor`, unchanged | The default at every load. A leader whose machine is 25% busy now batches, and another test allows that stall three commit times. The simulator batches always or never, and does not cross the threshold. | Accepted for the CPU time. |
+| The simulator's `Marker::find_ids` | That each marker has a valid ID. It skips malformed ones as well as split ones, in runs without moves too. | Open. |
+| The recount's `may_await_attempt` | That a resolver's holder watches the attempt which its record names. Any session passes, as does any component that has moved. | Open. |
