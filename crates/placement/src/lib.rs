@@ -25,7 +25,7 @@ mod sampler;
 mod shedding;
 mod top_counts;
 
-pub use peers::{LoadReport, MAX_ACCEPTING_PERCENT};
+pub use peers::{LoadReport, get_load_ceiling};
 pub use policy::{Move, MoveReason, Policy};
 pub use sampler::{Contact, Peer};
 use vatwork_types::{ComponentId, ShardId};

@@ -7,8 +7,10 @@ use vatwork_types::{MonotonicTime, ShardId};
 
 use crate::random::Random;
 
-/// No move takes a shard above this load.
+/// No move takes a shard above this load, except as [`get_load_ceiling`] says.
 pub const MAX_ACCEPTING_PERCENT: f32 = 50.0;
+const MAX_EXCESS_PERCENT: f32 = 10.0;
+const MAX_CEILING_PERCENT: f32 = 85.0;
 /// A shard accepts no more components than this, or than twice the mean if that is more. Idle components add no load,
 /// so without this limit a hub could attract all of them.
 const MIN_COMPONENT_LIMIT: u32 = 1024;
@@ -26,6 +28,13 @@ pub struct LoadReport {
     pub load_percent: u8,
     /// The components that have had a message recently.
     pub component_count: u32,
+}
+
+/// The load up to which a shard accepts a component that talks to it. It rises with the load of the source, since a
+/// cluster whose shards are all busy gains most from local messages, which cost less.
+pub fn get_load_ceiling(source_percent: u8) -> f32 {
+    (f32::from(source_percent) + MAX_EXCESS_PERCENT)
+        .clamp(MAX_ACCEPTING_PERCENT, MAX_CEILING_PERCENT)
 }
 
 #[derive(Default)]
@@ -90,17 +99,17 @@ impl Peers {
         MIN_COMPONENT_LIMIT.max((2 * count_sum / (self.reports.len() as u64 + other_count)) as u32)
     }
 
-    /// Whether `shard` has at most `max_count` components, and can take `added_percent` of load.
+    /// Whether `shard` has at most `max_count` components and `max_percent` of load.
     pub fn has_room(
         &self,
         now: MonotonicTime,
         shard: ShardId,
         max_count: u32,
-        added_percent: f32,
+        max_percent: f32,
     ) -> bool {
         self.has_recent_report(now, shard)
             && self.reports[&shard].0.component_count <= max_count
-            && self.estimate_load(now, shard) + added_percent <= MAX_ACCEPTING_PERCENT
+            && self.estimate_load(now, shard) <= max_percent
     }
 
     /// The least loaded of `shards`. Among equals it prefers a recent report, and otherwise draws one, so that

@@ -8,7 +8,7 @@ use crate::{
     ShardView,
     merging::Merger,
     pacer::Pacer,
-    peers::{LoadReport, Peers},
+    peers::{LoadReport, Peers, get_load_ceiling},
     profile::{GroupId, Member, Observation, Profile, iter_weights, sum_load, sum_rate},
     random::Random,
     sampler::{Contact, Peer, Sampler},
@@ -203,7 +203,7 @@ impl Policy {
                 now,
                 destination,
                 max_count.saturating_sub(added_count as u32),
-                added_percent,
+                get_load_ceiling(view.get_load_percent()) - added_percent,
             )
     }
 

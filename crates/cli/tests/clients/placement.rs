@@ -32,7 +32,10 @@ fn drain_empties_a_shard_with_an_accepted_pause_and_is_reversible() {
     cluster.run("deploy pinned counter_v1.wasm --shard 2");
     cluster.run("deploy neighbour counter_v1.wasm --near pinned");
     cluster.run(r#"call pinned increment {"amount":3}"#);
-    assert_contains(&cluster.run("cluster drain-shard 2 --dry-run"), "Components to move: 2");
+    assert_contains(
+        &cluster.run("cluster drain-shard 2 --dry-run"),
+        "Components to move: 2. The longest estimated pauses:\n",
+    );
     assert_eq!(cluster.run_json("cluster placement")["draining_shards"], json!([]));
 
     cluster.assert_failure("cluster drain-shard 2 --max-pause 1ms", "accept that with --max-pause");

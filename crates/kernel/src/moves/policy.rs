@@ -6,4 +6,6 @@ use serde::{Deserialize, Serialize};
 pub struct MoveHint {
     /// See [`vatwork_placement::Move`].
     pub series_length: u8,
+    /// Of the source.
+    pub load_percent: u8,
 }

@@ -64,6 +64,18 @@ fn pairs_and_chains_come_together() {
 }
 
 #[test]
+fn pairs_come_together_in_a_cluster_whose_shards_are_all_busy() {
+    let traffic = Graph::new(Shape::Chains(2), 600, 0.0, 2000);
+    let mut cluster = create_cluster(SEEDS[0], 6, &traffic);
+    cluster.delivery_us = 1000.0;
+    cluster.run_traffic(&traffic, 120);
+    let figures = cluster.run_traffic(&traffic, 10);
+    assert!(figures.get_local_operation_share() > 0.98, "{figures:?}");
+    let loads = &cluster.load_percents;
+    assert!(loads.iter().all(|percent| *percent < 85.0), "loads={loads:?}");
+}
+
+#[test]
 fn buyers_join_the_hub_that_spawns_their_contracts() {
     let traffic = Lifecycle::new();
     let figures = settle_cluster(SEEDS[0], 80, &traffic).run_traffic(&traffic, 10);

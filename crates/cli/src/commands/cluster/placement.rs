@@ -152,11 +152,12 @@ pub fn run_drain(DrainArguments { target, max_pause, dry_run }: DrainArguments) 
         }
         let lists = try_join_all(shards.iter().map(|shard| drain.list_components(*shard))).await?;
         let estimates = list_estimates(&lists);
-        let text = describe_estimates(&estimates);
+        let lines = describe_estimates(&estimates);
         if dry_run {
-            return target.output.print_summary(&json!({"components": estimates}), text);
+            let report = json!({"components": estimates});
+            return target.output.print_report(&report, |text| lines.for_each(|line| text.add_line(line)));
         }
-        eprintln!("{text}");
+        lines.for_each(|line| eprintln!("{line}"));
         drain.read_loads().await?;
         let results = join_all(shards.iter().map(|shard| drain.empty_shard(*shard))).await;
         let move_count = results.into_iter().sum::<Result<usize>>().context(
@@ -178,17 +179,13 @@ fn list_estimates(lists: &[Vec<ComponentSummary>]) -> Vec<PauseEstimate> {
     estimates
 }
 
-fn describe_estimates(estimates: &[PauseEstimate]) -> String {
-    let mut text = format!("Components to move: {}", estimates.len());
-    if !estimates.is_empty() {
-        text += ". The longest estimated pauses:";
-    }
-    for PauseEstimate { component, shard, estimated_pause_ms } in
-        estimates.iter().take(LISTED_PAUSE_COUNT)
-    {
-        text += &format!("\n  {estimated_pause_ms:>6} ms  {component} in shard {shard}");
-    }
-    text
+fn describe_estimates(estimates: &[PauseEstimate]) -> impl Iterator<Item = String> {
+    let lines = estimates.iter().take(LISTED_PAUSE_COUNT).map(|estimate| {
+        let PauseEstimate { component, shard, estimated_pause_ms } = estimate;
+        format!("{estimated_pause_ms:>8} ms  {component} in shard {shard}")
+    });
+    let heading = if estimates.is_empty() { "" } else { ". The longest estimated pauses:" };
+    std::iter::once(format!("Components to move: {}{heading}", estimates.len())).chain(lines)
 }
 
 /// The load of each destination in percent, with what this drain has added, and the sources that it has been given to.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatwork_placement::{LoadReport, MAX_ACCEPTING_PERCENT, Move, Policy, ShardView};
+use vatwork_placement::{LoadReport, Move, Policy, ShardView, get_load_ceiling};
 use vatwork_types::{ComponentId, ShardId};
 
 use crate::{
@@ -110,7 +110,7 @@ impl Kernel {
         if let Some(Move { component, destination, series_length, reason }) = request {
             tracing::debug!(shard = %self.shard, %component, %destination, ?reason, "starting an automatic move");
             let max_pause = policy.get_move_timeout();
-            let hint = MoveHint { series_length };
+            let hint = MoveHint { series_length, load_percent: self.get_sustained_load_percent() };
             if self.start_move(self.get_holder_id(component), destination, max_pause, hint).is_err()
             {
                 policy.record_move_end(now, component, false);
@@ -120,11 +120,11 @@ impl Kernel {
     }
 
     /// Decides whether this shard accepts an automatic move. The source's knowledge of it may be out of date.
-    pub(crate) fn admit_move(&self) -> Result<(), String> {
+    pub(crate) fn admit_move(&self, hint: &MoveHint) -> Result<(), String> {
         match self.create_placement_report() {
             None => Err("it takes no part in automatic placement".to_owned()),
             Some(LoadReport { load_percent, .. })
-                if f32::from(load_percent) > MAX_ACCEPTING_PERCENT =>
+                if f32::from(load_percent) > get_load_ceiling(hint.load_percent) =>
             {
                 Err(format!("it has load_percent={load_percent}"))
             }
