@@ -24,8 +24,11 @@ The first version treated the switch as an ordinary restart. Its test stopped on
 ("three of nine shards stayed unavailable"), and I had read it as a property of kills, not of every switch.
 
 Across an `exec` no rollback is possible, so the old binary now passes the replicas that were not recovering in an environment variable, and they skip recovery.
-A file would have survived into a snapshot of the disk. The claim is void after a pause, after a gap of 12 s, and for a log that was repaired while it opened.
+A file would have survived into a snapshot of the disk. The claim is void just after a pause, after a gap of 12 s, and for a log that was repaired while it opened.
 A node that was killed has no claim, so two kills in one group still make it wait for both.
+
+An independent test then found that a replica without a leader counted as recovering, so a kill just before the rise still stopped the victim's shards. It also found that
+my measuring script loaded a second cluster, which `vatwork bench` starts unless it gets `--config`. I had explained its stalls of 5 s by the machine's load, and had overlooked that the recount saw nine rows.
 
 The check of old modules at the first start would have stopped the next release *after* the switch, when refusing helps nobody. It now applies only to stores from before format 4.
 

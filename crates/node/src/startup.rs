@@ -7,7 +7,7 @@ use socket2::SockRef;
 use tokio::{net::TcpListener, sync::oneshot};
 use vatwork_gateway::Gateway;
 use vatwork_host::BuildFormats;
-use vatwork_types::status::Installation;
+use vatwork_types::status::{Installation, StagedBinary};
 
 use crate::{
     Address, ClusterFile, Handshake, NodeConfig,
@@ -29,7 +29,7 @@ use crate::{
     store::Scrubber,
     switch::{
         StagingMonitor, continuation::Continuation, delete_superseded_binaries,
-        execute_later_binary, switch_outdated_build,
+        execute_later_binary, is_running_switched_binary, switch_outdated_build,
     },
     threads::{
         disk_monitor::start_disk_monitor,
@@ -176,7 +176,8 @@ async fn start_node(
     let installation = Installation {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         certificate_expiry_unix_s: tls.expiry.as_secs(),
-        staged_binary: None,
+        staged_binary: is_running_switched_binary(&config.data_dir)
+            .then_some(StagedBinary::Running),
     };
     let gateway_threads: Vec<_> =
         (0..config.gateway_thread_count).map(GatewayThread::start).collect::<Result<_, _>>()?;

@@ -177,9 +177,9 @@ impl Store {
 
     /// The result reads the modules of this node's replicas. It must be dropped before the store.
     pub(crate) fn create_module_reader(&self) -> ModuleReader {
-        let (database, state) = (self.database.clone(), self.state.clone());
+        let Stores { log, state } = self.create_handles(|| ());
         Box::new(move |visit| {
-            for shard in database.list_shards().into_iter().filter(|&id| id != ShardId::CONTROL) {
+            for shard in log.list_shards().into_iter().filter(|&id| id != ShardId::CONTROL) {
                 visit_stored_modules(&*state.create_reader(shard), &mut *visit);
             }
         })

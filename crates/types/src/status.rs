@@ -103,15 +103,22 @@ pub struct Installation {
 #[serde(rename_all = "snake_case")]
 pub enum StagedBinary {
     Verifying,
-    Refused { reason: String },
-    Ready { release: String, newest_version: FormatVersion },
+    Refused {
+        reason: String,
+    },
+    Ready {
+        release: String,
+        newest_version: FormatVersion,
+    },
+    /// The node has switched to it, and it is not installed yet.
+    Running,
 }
 
 impl StagedBinary {
     pub fn get_version(&self) -> Option<FormatVersion> {
         match *self {
             Self::Ready { newest_version, .. } => Some(newest_version),
-            Self::Verifying | Self::Refused { .. } => None,
+            Self::Verifying | Self::Refused { .. } | Self::Running => None,
         }
     }
 }

@@ -268,6 +268,7 @@ fn switch_is_refused_until_every_node_has_verified_a_later_binary() {
     assert_eq!(fs::read_dir(code_directory).unwrap().count(), 1);
     let output = run_command(&config_path, "cluster upgrade --timeout 120");
     assert!(output.contains(&format!("The cluster version is {next}")), "{output}");
+    assert_eq!(run_command(&config_path, "cluster upgrade --timeout 120"), output);
     assert!((1..=3).all(|node| !get_staged_path(&fixture, node).exists()));
     fixture.wait_until_healthy();
     fixture.verify_history();

@@ -23,8 +23,12 @@ impl Host {
     ) -> Result<bool, PacketError> {
         let (PacketVersions { version, newest_version }, remainder) =
             postcard::take_from_bytes(packet)?;
-        if !self.adopt_version(now, version) || remainder.is_empty() {
+        let is_supported = self.adopt_version(now, version);
+        if remainder.is_empty() {
             return Ok(false);
+        }
+        if !is_supported {
+            return Err(PacketError::UnsupportedVersion(version));
         }
         let is_outdated = newest_version < self.cluster_version.get();
         if is_outdated {

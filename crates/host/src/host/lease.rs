@@ -75,6 +75,7 @@ pub(super) struct Lease {
     renewal_tick_count: u32,
     last_tick_time: Option<MonotonicTime>,
     pause_count: u64,
+    last_pause_time: Option<MonotonicTime>,
 }
 
 impl Lease {
@@ -123,6 +124,7 @@ impl Host {
                 "the process was paused, so its replicas recover as after a restart"
             );
             self.lease.pause_count += 1;
+            self.lease.last_pause_time = Some(now.monotonic);
             self.recovery.cancel_survey();
             self.workers.broadcast_command(now, || Command::RestartRecoveries);
             self.resend_possible_members(now);
@@ -133,11 +135,10 @@ impl Host {
     /// summaries may not show the recovery yet.
     pub fn list_continuable_replicas(&self, now: Now) -> BTreeSet<ShardId> {
         let is_recent = |time| now.monotonic.duration_since(time) < MAX_CONTINUATION_GAP;
-        let is_continuous =
-            self.lease.pause_count == 0 && self.lease.last_tick_time.is_some_and(is_recent);
-        let replicas = self.workers.get_summary().replicas.into_iter();
-        let replicas = replicas.filter(|replica| is_continuous && replica.waiting_for.is_none());
-        replicas.map(|replica| replica.shard).collect()
+        let is_continuous = self.lease.last_tick_time.is_some_and(is_recent)
+            && !self.lease.last_pause_time.is_some_and(is_recent)
+            && (self.lease.pause_count == 0 || !self.workers.has_stalled_thread());
+        if is_continuous { self.workers.get_summary().recovered_shards } else { BTreeSet::new() }
     }
 
     pub(super) fn handle_lease_tick(&mut self, now: Now) {

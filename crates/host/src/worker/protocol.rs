@@ -171,6 +171,8 @@ pub struct WorkerSummary {
     pub map_version: u64,
     /// See [`vatwork_control::ReplicaLog::awaited_nodes`].
     pub awaited_nodes: BTreeMap<ShardId, BTreeSet<NodeId>>,
+    /// The replicas that vote in their groups, with or without a leader.
+    pub recovered_shards: BTreeSet<ShardId>,
     /// A leader on this worker would have to wait for its modules.
     pub is_compiling: bool,
     pub is_catching_up: bool,
@@ -186,6 +188,7 @@ impl WorkerSummary {
             monitored_peers,
             map_version,
             awaited_nodes,
+            recovered_shards,
             is_compiling,
             is_catching_up,
             proposals,
@@ -194,6 +197,7 @@ impl WorkerSummary {
         self.monitored_peers.extend(monitored_peers);
         self.map_version = self.map_version.min(*map_version);
         self.awaited_nodes.extend(awaited_nodes.clone());
+        self.recovered_shards.extend(recovered_shards);
         self.is_compiling |= is_compiling;
         self.is_catching_up |= is_catching_up;
         self.proposals += *proposals;

@@ -29,7 +29,16 @@ impl Worker {
                 _ => None,
             }
         });
+        let is_recovered = |replica: &&ReplicaSummary| {
+            let get_reason = || self.replicator.get_status(replica.shard)?.waiting_for;
+            replica.waiting_for.is_none() || matches!(get_reason(), None | Some(WaitReason::Leader))
+        };
         WorkerSummary {
+            recovered_shards: replicas
+                .iter()
+                .filter(is_recovered)
+                .map(|replica| replica.shard)
+                .collect(),
             awaited_nodes: awaited_nodes.collect(),
             replicas,
             map_version: self.map.version,

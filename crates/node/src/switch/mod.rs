@@ -82,16 +82,22 @@ pub(crate) fn execute_later_binary(
 
 /// Deletes the binaries of earlier switches, which the one that a supervisor starts has superseded.
 pub(crate) fn delete_superseded_binaries(data_directory: &Path, own_version: FormatVersion) {
-    let own_path = std::env::current_exe().ok();
     for (version, path) in list_active_binaries(data_directory) {
-        let is_running = path.canonicalize().ok() == own_path;
         if version <= own_version
-            && !is_running
+            && !is_own_binary(&path)
             && let Err(error) = fs::remove_file(&path)
         {
             tracing::warn!(%error, ?path, "cannot delete a superseded binary");
         }
     }
+}
+
+pub(crate) fn is_running_switched_binary(data_directory: &Path) -> bool {
+    list_active_binaries(data_directory).any(|(_, path)| is_own_binary(&path))
+}
+
+fn is_own_binary(path: &Path) -> bool {
+    path.canonicalize().ok() == std::env::current_exe().ok()
 }
 
 fn list_active_binaries(data_directory: &Path) -> impl Iterator<Item = (FormatVersion, PathBuf)> {

@@ -20,6 +20,8 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A node notices within this time that its file was removed or replaced.
+const FILE_CHANGE_DELAY: Duration = Duration::from_secs(2);
 /// A node finds a new file, and its report reaches the control group, within this time.
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -44,8 +46,12 @@ struct Obstacle {
 pub fn run(Arguments { dry_run, output, connection }: Arguments) -> Result<()> {
     let timeout = Duration::from_secs(connection.timeout);
     connection.run_without_timeout(async |operator| {
+        sleep(FILE_CHANGE_DELAY).await;
         let version = poll_step("cannot raise the cluster version", timeout, async || {
             let survey = connection.apply_timeout(survey_cluster(operator)).await?;
+            if !dry_run && has_switch_begun(&survey) {
+                return Ok(Ok(survey.map.format.version));
+            }
             let version = match find_staged_version(&survey) {
                 Ok(version) if !dry_run => version,
                 result => return Ok(result),
@@ -108,6 +114,16 @@ async fn poll_step<T>(
     }
 }
 
+/// Whether an earlier run of this command has raised the version, and nothing later is staged.
+fn has_switch_begun(ClusterSurvey { map, statuses }: &ClusterSurvey) -> bool {
+    let binaries =
+        || statuses.values().filter_map(|status| status.installation.staged_binary.as_ref());
+    let is_running = |binary: &StagedBinary| *binary == StagedBinary::Running;
+    binaries().any(is_running)
+        && binaries()
+            .all(|binary| is_running(binary) || binary.get_version() == Some(map.format.version))
+}
+
 /// The later format version to which every node can switch.
 fn find_staged_version(survey: &ClusterSurvey) -> Result<FormatVersion, Obstacle> {
     let ClusterSurvey { map, statuses } = survey;
@@ -126,7 +142,7 @@ fn find_staged_version(survey: &ClusterSurvey) -> Result<FormatVersion, Obstacle
             {
                 continue;
             }
-            Some(None) => format!(
+            Some(None | Some(StagedBinary::Running)) => format!(
                 "it has no binary of a version after {}; copy one to vatwork.staged in its data directory",
                 map.format.version
             ),

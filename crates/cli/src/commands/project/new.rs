@@ -76,6 +76,11 @@ fn add_member(project: &Path, directory: &Path, name: &str) -> Result<()> {
     restore_sdk(project)?;
     let workspace = Workspace::load_from(project)?;
     ensure!(!workspace.has_package(name), "{project:?} already has a package={name}");
+    ensure!(
+        workspace.find_enclosing_member(directory).is_none()
+            && !directory.starts_with(project.join("vendor")),
+        "{directory:?} is inside another package or `vendor`; create it in {project:?}"
+    );
     // Cargo adds it to `workspace.members`, and keeps the manifest's comments.
     run_tool(Command::new("cargo").args(["new", "--quiet", "--lib", "--vcs=none"]).arg(directory))?;
     let (package, _) = MANIFEST.split_once("\n[workspace]").expect("the template has this table");

@@ -46,6 +46,16 @@ impl Workspace {
         )?)?)
     }
 
+    /// The member, other than the root's package, whose directory contains `path`.
+    pub fn find_enclosing_member(&self, path: &Path) -> Option<&Package> {
+        self.packages.iter().find(|package| {
+            let directory = package.manifest_path.parent();
+            directory.is_some_and(|directory| {
+                directory != self.workspace_root && path.starts_with(directory)
+            })
+        })
+    }
+
     pub fn has_package(&self, name: &str) -> bool {
         self.packages.iter().any(|package| package.name.replace('-', "_") == name.replace('-', "_"))
     }
