@@ -58,6 +58,9 @@ pub struct NodeLoad {
     pub incoming_move_count: usize,
     /// Neither down nor draining.
     pub is_eligible: bool,
+    /// Without the control group.
+    pub led_shard_count: usize,
+    pub has_dedicated_replica: bool,
     domain_index: usize,
     dedicated_leader_count: usize,
     peers: BTreeSet<NodeId>,
@@ -91,12 +94,14 @@ impl ClusterLoad {
         for node in &placement.replicas {
             let load = self.nodes.get_mut(node).expect("a node that holds a replica is in the map");
             load.weight.replica += weight.replica;
+            load.has_dedicated_replica |= placement.is_dedicated;
             load.peers.extend(&placement.replicas);
             if placement.is_moving() && !placement.previous_replicas.contains(node) {
                 load.incoming_move_count += 1;
             }
             if *node == placement.preferred_leader {
                 load.weight.leader += weight.leader;
+                load.led_shard_count += usize::from(weight.leader > 0);
                 load.weight.execution += weight.execution;
                 load.dedicated_leader_count += usize::from(placement.is_dedicated);
             }

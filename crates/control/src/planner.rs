@@ -228,7 +228,10 @@ impl<'a> Planner<'a> {
             for &node in &placement.replicas {
                 let is_leader = node == placement.preferred_leader;
                 // Only `balance_leaders` moves execution, so the two cannot undo each other's moves.
-                let is_movable = !is_leader || execution == 0;
+                let is_movable = !is_leader
+                    || (execution == 0
+                        && !(self.load.nodes[&node].led_shard_count == 1
+                            && self.should_lead(node)));
                 if is_movable && is_imbalanced(get_node_weight(node), least_weight, weight) {
                     candidates.push((
                         Reverse(get_node_weight(node)),
@@ -269,13 +272,18 @@ impl<'a> Planner<'a> {
         })
     }
 
+    /// Such a node gets a shard to lead, and no move of a replica takes its last. So the two cannot undo each other.
+    fn should_lead(&self, node: NodeId) -> bool {
+        let load = &self.load.nodes[&node];
+        self.map.placement.is_automatic() && load.is_eligible && !load.has_dedicated_replica
+    }
+
     /// Balancing cannot make a node a leader if no node that leads too much shares a shard with it. This moves the
     /// leading replica of such a node to it, so that automatic placement can give load to every node.
     fn give_shard_to_idle_node(&self) -> Option<Change> {
         let (&incoming, idle) = (self.load.nodes.iter())
-            .filter(|(_, load)| load.is_eligible && load.weight.leader == 0)
-            .min_by_key(|(_, load)| load.weight.replica)
-            .filter(|_| self.map.placement.is_automatic())?;
+            .filter(|(node, load)| load.led_shard_count == 0 && self.should_lead(**node))
+            .min_by_key(|(_, load)| load.weight.replica)?;
         self.iter_balanceable_shards().find_map(|(shard, placement)| {
             let (outgoing, weight) =
                 (placement.preferred_leader, get_shard_weight(shard, placement, self.rates));

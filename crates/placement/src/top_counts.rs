@@ -1,6 +1,6 @@
 //! Decaying weights of the most frequent keys of a stream, in constant memory.
 
-/// A new key replaces the lightest one, so no weight is ever overestimated.
+/// A new key replaces the lightest one, and among equals the least recent. No weight is ever overestimated.
 pub struct TopCounts<K, const N: usize>([(K, f32); N]);
 
 impl<K: Copy + PartialEq, const N: usize> TopCounts<K, N> {
@@ -15,7 +15,7 @@ impl<K: Copy + PartialEq, const N: usize> TopCounts<K, N> {
             N - 1
         });
         self.0[index].1 += weight;
-        while index > 0 && self.0[index].1 > self.0[index - 1].1 {
+        while index > 0 && self.0[index].1 >= self.0[index - 1].1 {
             self.0.swap(index, index - 1);
             index -= 1;
         }

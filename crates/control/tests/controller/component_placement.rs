@@ -8,7 +8,7 @@ use vatwork_types::{
     request::{RequestError, Response},
 };
 
-use crate::fixture::{Fixture, create_bootstrap};
+use crate::fixture::{Fixture, OPERATOR, create_bootstrap};
 
 fn create_fixture(node_count: u32, shard_count: u32, is_enabled: bool) -> Fixture {
     let mut fixture = Fixture::new(create_bootstrap(1..=node_count, shard_count));
@@ -40,6 +40,20 @@ fn added_nodes_get_shards_until_each_node_leads_one() {
         assert_eq!(shards.len(), expected_count, "node_count={node_count}");
         let leaders = shards.iter().map(|shard| fixture.map.shards[shard].preferred_leader);
         assert_eq!(BTreeSet::from_iter(leaders).len(), expected_count, "node_count={node_count}");
+    }
+}
+
+#[test]
+fn no_shard_is_given_to_the_nodes_of_a_dedicated_shard() {
+    let mut fixture = create_fixture(80, 80, true);
+    fixture.execute_request_as(
+        OPERATOR,
+        ControlRequest::AddShard { key: "hub".into(), is_dedicated: true },
+    );
+    fixture.complete_moves();
+    for node in &fixture.map.shards[&ShardId(81)].replicas {
+        let mut shards = fixture.map.iter_node_shards(*node);
+        assert!(shards.all(|shard| [0, 81].contains(&shard.0)), "node={node}");
     }
 }
 

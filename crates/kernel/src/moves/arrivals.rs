@@ -37,7 +37,7 @@ impl Kernel {
         offer: ImageOffer,
         hint: Option<MoveHint>,
     ) {
-        let admission = hint.map_or(Ok(()), |hint| self.admit_move(&hint));
+        let admission = self.admit_move(hint.as_ref());
         let answer = admission.and_then(|()| match self.accept_image_offer(component, &offer) {
             Poll::Ready(result) => result.map(Some),
             Poll::Pending => Ok(None),

@@ -159,6 +159,20 @@ fn pinned_and_large_components_and_dedicated_and_draining_shards_are_exempt() {
 }
 
 #[test]
+fn draining_shard_refuses_a_requested_move() {
+    let mut fixture = Fixture::new(3);
+    let component = fixture.spawn_service(Placement::InitialShard(2));
+    for (draining_shards, expected_host) in [(&[3][..], 2), (&[], 3)] {
+        fixture.configure_shards(false, &[], draining_shards);
+        let outcome = fixture.client.try_call(component.admin, MOVE, MoveArguments::new(3));
+        assert_eq!(
+            (outcome.is_ok(), fixture.get_host(component)),
+            (expected_host == 3, expected_host)
+        );
+    }
+}
+
+#[test]
 fn component_stays_with_a_session_that_calls_it_more_and_would_not_follow() {
     let mut fixture = Fixture::new(2);
     let [anchored, other] = [(); 2].map(|()| fixture.spawn_pair(2, 1));

@@ -119,8 +119,12 @@ impl Kernel {
         TaskState::from_deadline(self.lifecycle.placer.policy.insert(policy).get_deadline())
     }
 
-    /// Decides whether this shard accepts an automatic move. The source's knowledge of it may be out of date.
-    pub(crate) fn admit_move(&self, hint: &MoveHint) -> Result<(), String> {
+    /// Decides whether this shard accepts a move, which is automatic if it has a `hint`. The source's knowledge of it may be out of date.
+    pub(crate) fn admit_move(&self, hint: Option<&MoveHint>) -> Result<(), String> {
+        if self.lifecycle.placer.is_draining(self.shard) {
+            return Err("it is draining, until `vatwork cluster undrain-shard`".to_owned());
+        }
+        let Some(hint) = hint else { return Ok(()) };
         match self.create_placement_report() {
             None => Err("it takes no part in automatic placement".to_owned()),
             Some(LoadReport { load_percent, .. })
