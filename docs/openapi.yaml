@@ -82,7 +82,7 @@ paths:
               properties:
                 component:
                   type: string
-                  description: Places the session in this component's shard, which makes calls to it faster.
+                  description: Places the session in this component's host, or with a key in its home, which makes calls to it faster.
                 idle_timeout_s: { type: integer, format: int32, minimum: 1, maximum: 7776000, default: 3600 }
       responses:
         "200":
