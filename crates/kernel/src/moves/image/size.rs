@@ -39,7 +39,7 @@ pub struct ImageSize {
     /// As the storage quota counts them.
     pub byte_count: u64,
     row_count: u64,
-    /// The rows whose move changes other rows too: imports, resolvers, watchers, events and dependents.
+    /// The rows whose move changes other rows too: objects, imports, resolvers, watchers, events and dependents.
     linked_row_count: u64,
 }
 
@@ -88,8 +88,10 @@ impl Kernel {
         let resolver_count = usage.live.durable_resolvers + usage.live.transient_resolvers;
         let mut size = ImageSize {
             byte_count,
-            row_count: durable_objects + transient_objects + element_count + log_count,
-            linked_row_count: imports
+            row_count: element_count + log_count,
+            linked_row_count: durable_objects
+                + transient_objects
+                + imports
                 + resolver_count
                 + watchers
                 + timers
