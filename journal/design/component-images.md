@@ -91,22 +91,27 @@ by a scan while the component still runs, and can then still answer `PauseTooLon
 
 The profile is flat. With the real store, six replicas' writes cost several times the kernel's work, so 4,096 or more elements are removed by one range deletion.
 
-That deletion's own gain is not measured: no idle machine was available, and the load varied more than the gain could.
+That deletion's own gain is not measured: the only runs without it were on the overloaded machine, whose load varied more than the gain could.
 
-Pauses on three local nodes, as the range of five moves. `audit/profiling/move-pauses` repeats the last column. All were on an overloaded machine, so **the 50 ms for 1 MiB are not shown to hold.**
+`audit/profiling/move-pauses`, on three local nodes without other traffic:
 
-| Image | Load 60, without the range deletion | Load 210 |
+| Image | Idle 32-core VM: median and worst of 15 moves, ms | Range of 5 at a load of 210, ms |
 |---|---|---|
-| 8 elements | 4 to 7 ms | 4 to 20 ms |
-| One record of 1 MB | | 28 to 61 ms |
-| 8,192 small elements | 17 to 51 ms | 42 to 85 ms |
-| 32,768 small elements | 61 to 91 ms | 169 to 317 ms |
-| 4,096 objects; imports | | 59 to 120; 86 to 170 ms |
-| 4,096 pending calls, as the caller; as the callee | | 125 to 204; 96 to 150 ms |
-| 102,400 pending calls, as the callee | | 2.0 to 3.2 s |
-| 819,200 small elements | 2.8 to 6.0 s | 4.2 to 5.1 s |
+| 8 elements | 4 and 7 | 4 to 20 |
+| One record of 1 MB | 18 and 24 | 28 to 61 |
+| 8,192 small elements | 14 and 24 | 42 to 85 |
+| 32,768 small elements | 66 and 91 | 169 to 317 |
+| 4,096 objects | 21 and 26 | 59 to 120 |
+| 4,096 imports | 37 and 47 | 86 to 170 |
+| 4,096 pending calls, as the caller | 46 and 74 | 125 to 204 |
+| The same, as the callee | 24 and 32 | 96 to 150 |
+| 102,400 pending calls, as the callee | 570 and 649 | 2,000 to 3,200 |
+| 819,200 small elements | 1,567 and 1,970 | 4,200 to 5,100 |
 
-The estimate is 10 ms, plus 15 ns a byte, 3 µs a plain row and 15 µs a linked one. Objects first counted as plain rows, which gave 31 ms for the 4,096 above.
+So 1 MiB meets the 50 ms on an idle machine, except that 3 of 15 moves of 4,096 watchers missed it. It does so only as the quota counts, at 128 bytes or more for each record: 32,768 records of 32 bytes miss it.
+
+The estimate is 10 ms, plus 15 ns a byte, 3 µs a plain row and 15 µs a linked one. That is 1.5 to 4 times the idle machine's pause and about the overloaded one's, because an operator accepts it as a bound.
+Objects first counted as plain rows, which gave 31 ms for the 4,096 above.
 
 **A wrong guess:** that the measured window for bulk data, which starts at 64 KiB, spreads 1 MiB over 16 commits. Exempting an image's first mebibyte from it changed nothing in the kernel's tests (7 rounds, against 3
 for a small image). On two overloaded three-node clusters, in alternation, the median of 18 pauses was 47 against 52 ms for 8,192 elements, and 41 against 38 ms for one record of 1 MB. It was not kept.
