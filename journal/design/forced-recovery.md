@@ -66,3 +66,10 @@ about 140,000 states for one recovery, 8,000 for a revocation and 6,000 for conc
 
 Every 6 s the control group's nodes renew their leases from each other, and each node passes its new lease on to its neighbours. A node that has heard of no renewal for 10 s
 asks the control group's nodes itself, and then the sample and its neighbours.
+
+**Without a control quorum,** the control group is recovered first, and every remaining node must answer. Each stores the set of lost nodes, refuses
+them, and freezes its control replica. Concurrent commands merge their sets. The newest log forces itself once all remaining nodes have reported the same set.
+It continues from their newest map, removes the lost nodes and revokes every token. So two sides that declare each other lost share no node, no packet
+and no token. A shard that no remaining node knew of never serves again, and its replicas stay on their disks.
+
+After a forced recovery of the control group, `add-shard` skips 32,768 IDs so that it reuses none.

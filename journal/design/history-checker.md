@@ -56,3 +56,9 @@ The checker accepted any fulfilment, because the decider might have given it bef
 of a promise that was not orphaned. A kernel that fulfilled orphaned promises, or rejected a terminated decider's promises
 with the wrong kind, would have passed G3. Each outcome now needs the decider's own event. `settlement` already recorded
 its fulfilments, and its deciders reject nothing.
+
+## Details as of 0.4
+
+`vatwork_checker::Event` documents each observation. Pass events to `Checker::observe` in any order, then call
+`Checker::finish`. The history must be complete: record the final counts only when no message is in flight.
+Memory is linear in the history, which for `lifecycle` has only one digest for each account.

@@ -71,3 +71,8 @@ being evicted. By reasoning, acknowledgements have the same fault after an ordin
 Now a frame that expects a reply, and does not come from the next hop toward its shard, makes that hop owe a reply. This costs no
 packet while both directions use the same link. Invalidating routes when the map marks a node as down was only reasoned about: it
 would depend on the control group.
+
+## Details as of 0.4
+
+Nodes that share a shard exchange a packet every 150 ms. Any other peer is probed only while it owes a
+reply, and its connection closes after 60 s without traffic.

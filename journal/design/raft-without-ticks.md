@@ -45,3 +45,15 @@ every replica without a leader now says so explicitly.
 The commit index travels with the next append and is never stored. If a follower lacks an entry or the
 commit index and makes no progress for 100 ms, the leader sends an empty append, which also detects
 lost messages. Once all live followers are current, a group has no messages and no timers.
+
+| Situation | Behaviour |
+|---|---|
+| The leader's process is down or suspected | Followers start pre-votes 5 ms apart, by rank. A later message from the leader counts for 500 ms. |
+| Two replicas campaign | The one with the older log, or else the later rank, yields. |
+| A candidate asks a replica whose leader is alive | The request is ignored. |
+| The leader has no available majority for 500 ms | It steps down and tells its followers. |
+| A term elects nobody | The election timeout doubles, up to 32 times its initial value. |
+| Followers commit while the leader's sync is 2 s late, or 0.5 s with 64 MiB unsynced | The leader hands over. |
+
+During a handover the leader defers new proposals, and appends them if it has not succeeded in 500 ms.
+It chooses an [eligible](../../docs/control-plane.md#leadership) successor if there is one, and among those the preferred leader.

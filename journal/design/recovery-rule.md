@@ -109,3 +109,9 @@ The two share no code, so we planted eleven bugs in the implementation, one at a
 | Keep the stored term | no | added |
 
 The last four passed every test at first. Random faults rarely produce their interleavings.
+
+## Details as of 0.4
+
+A log that a [repair](../../docs/operations.md#damaged-files) has marked as incomplete follows the [same steps](../../docs/replication.md#recovery-after-a-restart) as any restart, but counts as a lost replica in step 3 until step 6 ends.
+In a group of two voters, it continues once the other has finished its own recovery.
+A replica that has lost only its rows keeps its log and its vote, and asks for a snapshot.

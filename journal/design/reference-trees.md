@@ -92,3 +92,7 @@ in all three pairs. Whether that is the load or the change is unresolved, and ne
 - An outage stops the ordered timers of the components that the shard references. [That is inherent](../../docs/limits.md#timers-during-an-outage).
 - A session's import of another shard's component waits for that shard, unless its own shard is in the tree. Otherwise its first acknowledged message could miss a timer.
 - A termination first read the absent node of its component, which slowed a burst of exits enough to fail a test's precondition. A spawn now caches that absence.
+
+## Details as of 0.4
+
+At the upgrade from 0.3, a background scan reports the stored resolvers and lists the dependencies. Until then, a probe of an older promise is repeated, and an older component's exit waits. Older components have no private proofs. All shards register, as after a replacement. No message waits.

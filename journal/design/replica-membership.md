@@ -64,3 +64,23 @@ every entry a size checkpoint, so no log was ever shorter than one checkpoint in
 A simulated learner received one snapshot of 900 KB after another. Clients' retries kept appending entries, and the log
 outgrew its retention during each transfer. A leader now retains at least as much log as it has sent of the snapshot,
 since that log is cheaper than the next snapshot.
+
+## Details as of 0.4
+
+A placement is a set of target nodes. The leader moves toward it one log entry at a time, with the first step that applies:
+
+1. Record the target, remove demoted and surplus non-voters, and add a learner on each target node
+   that has no member.
+2. Demote a failed voter, if more than two exist. A voter has failed if its node says that the replica
+   does not exist, if it has been recovering for 10 s, or if it is unavailable and not in the target.
+3. Promote a learner that has caught up.
+4. Demote a surplus voter. If only the leader is surplus, hand over, after waiting up to 15 s for the
+   preferred leader to become eligible.
+
+Each membership contains its target and that target's map version. A leader follows its own map only
+if that has a newer target, so an outdated map cannot revert a move. The control group ends a move once
+the committed membership has the target's voters and version.
+
+**Bootstrap.** An initial node creates its voter only after every other initial node has confirmed,
+for a fresh nonce, that no election has begun. So a wiped node cannot create its old voter again. A node
+that is [known to have lost no disk](../../docs/control-plane.md#forming-a-cluster) waits only 10 s for a minority, and so does the first election.

@@ -66,3 +66,14 @@ Beside other work, an earlier commit took 1,097 s. A whole run with cold caches 
 - The first test of the dependency cache recompiled everything. It had used the host's compiler, and the reproductions use the guest toolchain.
 - Three scripts treat a compile error as a result, and caught the exception of their own builder. The full run found one, and a search the others.
 - Overlapping builds rewrote `target/components/` in place while tests could read it. Modules are now renamed into place.
+
+## Details as of 0.4
+
+The caches in `$XDG_CACHE_HOME/vatwork`:
+
+| Directory | Contents | Key |
+|---|---|---|
+| `rocksdb` | The static library | Its version, flags and compiler |
+| `releases` | The binaries of earlier releases | The commit |
+| `model-checks` | A record that the large model checks passed | Their sources, dependencies and compiler |
+| `dependencies` | Compiled third-party crates, about 6 GB, for `.ci/run` in a new checkout | Their versions, the profiles and the compiler |
