@@ -74,3 +74,18 @@ which moves with the component, says which has the result. That made three furth
 | A repeat arrives after its key has expired, in a session that never had it | `Vatwork-First-Attempt` would not stop it | Its submission time is at most a retention after the first attempt, so the host's horizon refuses it. No test covers this. |
 
 The first tests all used an operator's token, and so missed that the node's import in the new host was refused for any other.
+
+### An unavailable former host
+
+The cache of targets had the defect for which the client has none: a former host that is down refuses nothing, so HTTP calls waited for it although the home and the host served.
+A fault test with six nodes found it. A request without a key cannot be repeated elsewhere once it is submitted, so the check must precede it.
+
+| Option | Verdict |
+|---|---|
+| Evict the target when a request is slow | The first request at each node still waits for the whole outage. |
+| Look up each target that has been idle | With thousands of components, that adds a round trip to most requests. |
+| Ask only the home | A cached host would then need the home. |
+| **Look up the host if its shard has not answered for 1 s; after 100 ms, also ask the home** | Chosen. About one look-up a second for each shard and token, and none for a component in its home. |
+
+A request to a stale target in the first second of the outage still waits. The keyed session in a former host also keeps its reference to the root until it expires, so that shard stays in the
+reference tree, and its outage stops the component's ordered timers and moves. Releasing the reference needs a way to repeat a key without it.

@@ -16,6 +16,7 @@ use vatwork_types::NodeId;
 
 use crate::{
     http::HttpClient,
+    rollouts::start_cluster_with_separate_shards,
     support::{CONDITION_TIMEOUT, TestCluster, assert_contains, expect_success, wait_until},
 };
 
@@ -363,4 +364,34 @@ fn http_keys_are_stored_in_the_host_and_outlast_a_new_deployment() {
         assert_eq!(fetch_result(client, &key), create_success(index));
     }
     assert_eq!(post_increment(&client, "key-4"), create_success(11));
+}
+
+/// `plan_route` gets a shard that stays available and one that fails, and returns the component's home and its successive
+/// hosts. The node caches the first of those hosts.
+fn assert_http_calls_survive_outage(plan_route: fn(usize, usize) -> (usize, Vec<usize>)) {
+    let (mut cluster, available_shard, lost_shard, lost_node) =
+        start_cluster_with_separate_shards();
+    let (home, hosts) = plan_route(available_shard, lost_shard);
+    cluster.run(&format!("deploy counter counter_v1.wasm --shard {home}"));
+    let [client] = create_http_clients(&mut cluster, [lost_node.0 % 3 + 1]);
+    move_component(&cluster, "counter", hosts[0] as u64);
+    assert_eq!(post_increment(&client, "key-1"), create_success(1));
+    hosts[1..].iter().for_each(|host| move_component(&cluster, "counter", *host as u64));
+    cluster.nodes.kill_node(lost_node).unwrap();
+    wait_until(|| !cluster.execute("cluster status").status.success());
+
+    let response = client.post_json("components/counter/call/increment", json!({"amount": 1}), 200);
+    assert_eq!(response["result"], 2);
+    assert_eq!(post_increment(&client, "key-3"), create_success(3));
+    assert_eq!(fetch_result(&client, "key-3"), create_success(3));
+}
+
+#[test]
+fn http_calls_do_not_wait_for_an_unavailable_former_host() {
+    assert_http_calls_survive_outage(|available, lost| (available, vec![lost, available]));
+}
+
+#[test]
+fn http_calls_to_a_cached_host_do_not_wait_for_an_unavailable_home() {
+    assert_http_calls_survive_outage(|available, lost| (lost, vec![available]));
 }

@@ -269,7 +269,7 @@ async fn unrecorded_upgrade_of_a_terminated_target_is_not_skipped() {
 }
 
 /// Returns two shards, and the only node of the second, which holds neither the first nor the control group.
-fn start_cluster_with_separate_shards() -> (TestCluster, usize, usize, NodeId) {
+pub fn start_cluster_with_separate_shards() -> (TestCluster, usize, usize, NodeId) {
     let cluster = TestCluster::start_with(3, |options| {
         (options.shard_count, options.replica_count) = (Some(3), Some(1))
     });

@@ -6,7 +6,7 @@ use axum::{Json, http::StatusCode, response::IntoResponse};
 use serde_json::json;
 use vatwork_abi::{Outcome, Value};
 use vatwork_client::{Client, Error};
-use vatwork_types::{ShardId, overload::Cause, request::RequestError, session::RequestOptions};
+use vatwork_types::{ShardId, request::RequestError, session::RequestOptions};
 
 use super::{
     keyed_sessions::KEY_RETENTION,
@@ -20,7 +20,6 @@ use crate::{http::ApiError, local_client::LocalClient};
 const REQUEST_OVERHEAD_BYTES: usize = 256;
 /// Of a caller's `Vatwork-First-Attempt`.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(600);
-const TARGET_FULL: RequestError = RequestError::from_overload(Cause::QueueBytes, 100);
 
 pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     Head(context, (name, method)): Head<(String, String)>,
@@ -47,7 +46,7 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     // The component whose ended session may have saved the command, and the error that says so.
     let mut unknown_outcome = None;
     let submission = async {
-        let mut cached_target = targets.find_cached_target(&name);
+        let mut cached_target = targets.find_cached_target(client, &name, size).await?;
         while let Some(target) = cached_target {
             invocation.check_key(&name, &target).await?;
             let error = match invocation.perform(&target, true).await {
@@ -180,11 +179,7 @@ impl Invocation<'_> {
             Some(_) => target.keyed_sessions.get_root(self.client, shard).await?,
             None => target.root.clone(),
         };
-        let permit = target
-            .unsaved_bytes
-            .clone()
-            .try_acquire_many_owned(self.size)
-            .or(Err(Error::from(TARGET_FULL)))?;
+        let permit = target.reserve_bytes(self.size)?;
         let command = build_invocation(
             self.is_one_way,
             root.get_name(),

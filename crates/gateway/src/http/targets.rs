@@ -5,7 +5,8 @@
 //!
 //! Names are cached, which keeps the control group off the path of a call. A name moves only after
 //! its component has ended, so that component's host can tell when a cached one may be stale. Any
-//! other shard refuses a cached target, which is how a node learns that a component has moved.
+//! other shard refuses a cached target, which is how a node learns that a component has moved. An unavailable
+//! former host refuses nothing, so a request is submitted away from the home only if that shard has answered recently.
 
 use std::{
     collections::HashMap,
@@ -13,15 +14,16 @@ use std::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use vatwork_api::ClientRequest;
 use vatwork_client::{Client, Error, Reference, Result, Session, SessionOptions};
 use vatwork_types::{
     ComponentId, ShardId,
+    overload::Cause,
     request::RequestError,
     session::{Capability, RequestOptions, SessionOperation},
 };
@@ -29,8 +31,13 @@ use vatwork_types::{
 use super::{keyed_sessions::KeyedSessions, predecessors::Predecessors};
 
 const IDLE_EVICTION_INTERVAL: Duration = Duration::from_secs(120);
+/// For this long after a shard has answered a look-up, requests are submitted to it without another one.
+const AVAILABILITY_TTL: Duration = Duration::from_secs(1);
+/// A look-up that a cached host has not answered within this time is also sent to the home.
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// Estimated size of one target's requests that are not yet saved.
 const MAX_UNSAVED_BYTES: usize = 4 << 20;
+const TARGET_FULL: RequestError = RequestError::from_overload(Cause::QueueBytes, 100);
 
 type SessionCell = tokio::sync::Mutex<Option<Session>>;
 
@@ -43,6 +50,8 @@ struct Tables {
     targets: HashMap<String, Arc<OnceCell<Arc<Target>>>>,
     /// A session closes when the last of its targets is evicted.
     sessions: HashMap<ShardId, Weak<SessionCell>>,
+    /// When each shard last answered a look-up.
+    answer_times: HashMap<ShardId, Instant>,
 }
 
 pub(super) struct Target {
@@ -55,17 +64,64 @@ pub(super) struct Target {
     pub keyed_sessions: Arc<KeyedSessions>,
     /// Set after `host` has refused this target: the one in the new host, if the component has moved.
     replacement: OnceCell<Option<Arc<Target>>>,
-    pub unsaved_bytes: Arc<Semaphore>,
+    /// Held during [`Targets::confirm_host`], so that waiting requests share its look-up.
+    confirmation_lock: tokio::sync::Mutex<()>,
+    unsaved_bytes: Arc<Semaphore>,
     is_recently_used: AtomicBool,
 }
 
 impl Targets {
     /// The name may have moved, so requests to the result must set `is_target_cached`. The caller
-    /// has checked that the token grants `name`.
-    pub(super) fn find_cached_target(&self, name: &str) -> Option<Arc<Target>> {
-        let target = self.0.lock().targets.get(name)?.get()?.clone();
+    /// has checked that the token grants `name`. While it waits, it reserves `request_bytes` of the target.
+    pub(super) async fn find_cached_target(
+        &self,
+        client: &Client,
+        name: &str,
+        request_bytes: u32,
+    ) -> Result<Option<Arc<Target>>> {
+        let cached_target = self.0.lock().targets.get(name).and_then(|cell| cell.get().cloned());
+        let Some(target) = cached_target else { return Ok(None) };
         target.is_recently_used.store(true, Relaxed);
-        Some(target)
+        if target.host == target.component.shard || self.has_recent_answer(target.host) {
+            return Ok(Some(target));
+        }
+        let _permit = target.reserve_bytes(request_bytes)?;
+        Box::pin(self.confirm_host(client, name, &target)).await
+    }
+
+    fn has_recent_answer(&self, shard: ShardId) -> bool {
+        self.0.lock().answer_times.get(&shard).is_some_and(|time| time.elapsed() < AVAILABILITY_TTL)
+    }
+
+    /// Returns `target` once its shard has answered, or else the result of [`Self::follow_move`].
+    async fn confirm_host(
+        &self,
+        client: &Client,
+        name: &str,
+        target: &Arc<Target>,
+    ) -> Result<Option<Arc<Target>>> {
+        let _guard = target.confirmation_lock.lock().await;
+        let is_confirmed = !target.replacement.initialized()
+            && (self.has_recent_answer(target.host)
+                || self.find_host(client, target).await.is_ok_and(|host| host == target.host));
+        match is_confirmed {
+            true => Ok(Some(target.clone())),
+            false => self.follow_move(client, name, target).await,
+        }
+    }
+
+    /// The current host of the target's component. Either the cached host or the home may be unavailable.
+    async fn find_host(&self, client: &Client, target: &Target) -> Result<ShardId> {
+        let query_home = async {
+            tokio::time::sleep(HEDGE_DELAY).await;
+            client.find_host(target.component).await
+        };
+        let host = tokio::select! {
+            result = client.find_host_from(target.host, target.component) => result?,
+            result = query_home, if target.host != target.component.shard => result?,
+        };
+        self.0.lock().answer_times.insert(host, Instant::now());
+        Ok(host)
     }
 
     /// Returns a target that `name` had during this call, and whose keyed session was live.
@@ -74,7 +130,7 @@ impl Targets {
         client: &Client,
         name: &str,
     ) -> Result<Arc<Target>> {
-        let mut cached_target = self.find_cached_target(name);
+        let mut cached_target = self.find_cached_target(client, name, 0).await?;
         while let Some(target) = cached_target {
             match target.verify_binding(client).await {
                 Err(
@@ -89,7 +145,7 @@ impl Targets {
     }
 
     /// `target` has been refused with `error`. Returns its component's target in another host, if that has moved, and
-    /// otherwise evicts it. Following a move needs no control group.
+    /// otherwise evicts it.
     pub(super) async fn replace_target(
         &self,
         client: &Client,
@@ -97,23 +153,32 @@ impl Targets {
         target: &Arc<Target>,
         error: &Error,
     ) -> Result<Option<Arc<Target>>> {
-        let follow_move = || async {
-            let host = client.find_host_from(target.host, target.component).await?;
+        if let Error::Refused(RequestError::NotFound { .. }) = error {
+            return self.follow_move(client, name, target).await;
+        }
+        self.exchange_target(name, target, None);
+        Ok(None)
+    }
+
+    /// Replaces `target` with the one in its component's new host, or evicts it if there is none. Needs no control group.
+    async fn follow_move(
+        &self,
+        client: &Client,
+        name: &str,
+        target: &Arc<Target>,
+    ) -> Result<Option<Arc<Target>>> {
+        let open_replacement = || async {
+            let host = self.find_host(client, target).await?;
             if host == target.host {
                 return Ok(None);
             }
             let keyed_sessions = target.keyed_sessions.clone();
             self.open_target(client, name, target.component, host, keyed_sessions).await.map(Some)
         };
-        let replacement = match error {
-            Error::Refused(RequestError::NotFound { .. }) => {
-                match target.replacement.get_or_try_init(follow_move).await {
-                    // The component is lost.
-                    Err(Error::Refused(RequestError::NotFound { .. })) => None,
-                    result => result?.clone(),
-                }
-            }
-            _ => None,
+        let replacement = match target.replacement.get_or_try_init(open_replacement).await {
+            // The component is lost.
+            Err(Error::Refused(RequestError::NotFound { .. })) => None,
+            result => result?.clone(),
         };
         self.exchange_target(name, target, replacement.clone());
         Ok(replacement)
@@ -168,6 +233,7 @@ impl Targets {
             _session: session,
             keyed_sessions,
             replacement: OnceCell::new(),
+            confirmation_lock: Default::default(),
             unsaved_bytes: Arc::new(Semaphore::new(MAX_UNSAVED_BYTES)),
             is_recently_used: AtomicBool::new(true),
         });
@@ -233,6 +299,11 @@ async fn import_root(
 }
 
 impl Target {
+    /// Counts `byte_count` against [`MAX_UNSAVED_BYTES`] until the permit is dropped.
+    pub fn reserve_bytes(&self, byte_count: u32) -> Result<OwnedSemaphorePermit> {
+        self.unsaved_bytes.clone().try_acquire_many_owned(byte_count).or(Err(TARGET_FULL.into()))
+    }
+
     /// Fails with `NotFound` if the component has moved or ended, so that its name can have another one.
     pub async fn verify_binding(&self, client: &Client) -> Result<()> {
         let session = self.keyed_sessions.get_root(client, self.host).await?.get_session().get_id();
