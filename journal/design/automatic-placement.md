@@ -52,12 +52,47 @@ What remains:
 - On 6 shards, unrelated Zipf parties gathered in one of three seeds: 65% of the messages in one shard, up to the limit of 1,024 components.
 - In `lifecycle`, a seller has another hub than its buyer in seven of eight trades. So at most 56% of the messages can be local, unless all hubs share a shard.
 
+## On 80 machines
+
+The machines and the spread and `near` figures are those of [an earlier comparison](where-the-time-goes.md), so they are other VMs and an older build. Each column is **one run**, at scale 1 and 25,000 messages/s, and the checker passed in each.
+The automatic runs used `--automatic-placement on --settle`, and precede the last four changes of the next section.
+
+| `settlement` | Spread | `near` | Automatic | `near`, 10% across markets | Automatic, 10% | Automatic, 100% |
+|---|---|---|---|---|---|---|
+| Traffic before the measured period, s | | | 160 | | 180 | 60 |
+| Components' messages that are local | | | 99.96% | | 95% | 51% |
+| A trade's median; a single call's, ms | 41; 5.7 | 6.4; 5.6 | 6.3; 5.6 | 6.1 | 7.0; 5.8 | 36; 7.9 |
+| Trades' worst 1 s p99: in the upgrade; before it | 159; 136 | 36; 30 | **217**; 20 | 45; 151 | **267**; 43 | 128; 164 |
+| Waiters resubscribed, s | 10.2 | 12.2 | 8.4 | 7.3 | **21.0** | 12.3 |
+| CPU per message, µs | 1,020 | 610 | 593 | | 599 | 924 |
+| Moves in the measured period, per second | | | 0.2 | | 2.7 | 66 |
+
+| Seconds of traffic, no trades across markets | 10 | 30 | 50 | 70 | 100 | 130 | 160 |
+|---|---|---|---|---|---|---|---|
+| Moves in the last 10 s | 1,028 | 1,269 | 1,038 | 440 | 82 | 15 | 9 |
+| Local messages | 9% | 47% | 86% | 96% | 99.4% | 99.8% | 99.9% |
+| Trades' median; p99, ms | 39; 166 | 27; 72 | 8.9; 66 | 7.5; 44 | 6.6; 25 | 6.2; 18 | 6.1; 17 |
+
+**The median reaches that of `near`, and 1.3 times a single call's within 60 s. The worst p99 in the upgrade was not shown to.** The 217 ms are one stall of about 270 ms at the end of the clean-up, which no node logged; in the
+other seconds of the upgrade, the p99 of all calls was 17 to 32 ms. In the run with 10%, a market shared the hub's shard, which probably also doubled the storm. The run with 100% was still converging, and one node was paused during that.
+No spread run had 10% or 100% across markets, and no run lost a machine in its measured period. So it is not established that no case is slower than spread.
+
+One case was slower. When a contract terminates, its 200 waiters each flush about 80 watches, in one thread, and after moves through 80 homes. Single calls then waited up to 0.5, 1.9 and 3.2 s in the three runs, against 0.14 s spread
+and 0.2 s with `near`. The probes to one shard have since been grouped, which has not been measured on these machines.
+
+`lifecycle` at 1,000 trades/s had a median of 16 ms after 30 s, against 19 ms spread, with 46% of the messages local instead of 27%, and 20% less CPU time. It was still converging. At 10,000 trades/s hardly anything moved, presumably
+because the hubs' shards were above the ceiling, and the median was 79 against 73 ms.
+
 ## Found on real nodes
 
 - With a fixed timeout of 250 ms, a starved machine whose commits took 200 ms aborted 793 of 858 moves, and paused a component each time. A move now gets twice the duration of the shard's previous one, up to 1 s.
-- One move at a time was 1 to 2 a second for each shard at 30 ms a commit. A queue of more than 32 now gets up to four at once.
+- One move at a time was 1 to 2 a second for each shard at 30 ms a commit. A long queue now gets up to four at once.
 - Starting a short-lived child beside a spawner that awaits it, even if two other parties share a shard, would save two commits. It was removed unmeasured: the overload test of a hot account failed with it, and hubs are what limits `lifecycle`.
-- After growth from 3 nodes to 8, one node led two shards and another none, since they had no shard in common. The planner now moves a leading replica to such a node.
+- After growth from 3 nodes to 8, one node led two shards and another none, since they had no shard in common. The planner now moves a leading replica to such a node. Its first version and the balancing of replicas undid each other beside a dedicated shard.
+- On 80 machines, the rate of moves set the time to converge, and the moves did not raise the trades' p99. The rest after a move fell from twice its duration to once.
+- A market never left the hub's shard. The hub had talked to it during set-up, so the group included the hub's load and looked too large. A group's size now excludes large members that cannot move.
+- On a machine short of CPU, three shards were all about 50% busy or more, and none accepted a component, although local messages would have relieved them. The ceiling now rises with the source's load.
+- A requested move into a draining shard succeeded, so a component that moves itself kept a drain from ending. It is refused now.
 
 ## Pins and drains
 
