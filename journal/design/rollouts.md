@@ -51,6 +51,13 @@ The tag moves after the last reachable target, so a halt in any stage leaves it 
 module, and searches that shard once more. A spawn resolves the tag at each attempt of its `start`, not on arrival, so a spawn that waits for its module is not missed.
 Fetching the new module into every shard at the move was rejected: the shards that had the old one have just upgraded their components, and so have the new one.
 
+An independent trial with 300 accounts found two defects in selecting by a tag alone:
+
+- A release token was refused, because the plan lacked its labels. Adding `--label` selects every module with that label, and the token cannot read the tag's
+  module for `--from`. The control group now adds the token's labels.
+- After a rollback had restored 219 accounts, the next release upgraded "219 of 219" and exited with 0, while 81 stayed on the bad version. It is now refused, as after a halt.
+  Selecting every module that the tag's rollouts have used was rejected: the bad version would become part of the baseline, and the target of a rollback.
+
 ## Shadow runs
 
 `--shadow` runs both modules on a sampled event just before its delivery, in transactions that are dropped. Comparing with the real delivery instead would save one

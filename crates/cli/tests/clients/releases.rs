@@ -162,6 +162,38 @@ fn release_token_shadows_live_traffic_and_rolls_out_only_its_own_components() {
 }
 
 #[test]
+fn release_by_a_tag_alone_takes_the_labels_of_a_release_token() {
+    let mut cluster = start_cluster(1, "test_account_v1", 2);
+    cluster.run("deploy other_label test_account_v1.wasm --label tier=b");
+    cluster.run("deploy other_module counter_v1.wasm --label tier=a");
+    cluster.run("tag set account test_account_v1.wasm");
+    let operator_config = cluster.config_path.clone();
+    cluster.switch_to_new_token("pipeline", "--release --label tier=a --tag account");
+    let start = "rollout start test_account_v2.wasm --tag account --soak 0s";
+    assert_contains(&cluster.run(&format!("{start} --dry-run")), "2 of 2");
+    assert_contains(&cluster.run(start), "2 of 2");
+    cluster.config_path = operator_config;
+    assert_eq!(count_incarnations(&cluster), [(1, 2), (2, 2)]);
+}
+
+#[test]
+fn release_by_a_tag_alone_is_refused_while_a_rollback_has_left_components() {
+    let cluster = start_cluster(1, "test_account_v1", 2);
+    cluster.run("tag set account test_account_v1.wasm");
+    let status = cluster
+        .run_json("rollout start test_account_v3.wasm --tag account --soak 0s --allow-irreversible");
+    let frozen = status["targets"][0]["target"]["component"].as_str().unwrap();
+    cluster.run(&format!("call {frozen} freeze"));
+    assert_eq!(cluster.execute("rollout rollback 1").status.code(), Some(1));
+
+    let start = "rollout start test_account_v2.wasm --tag account --soak 0s";
+    cluster.assert_failure(start, "the rollback of rollout=1 has left components");
+    cluster.run(&format!("terminate {frozen}"));
+    cluster.run("rollout rollback 1");
+    assert_contains(&cluster.run(start), "1 of 1");
+}
+
+#[test]
 fn rollout_and_rollback_follow_components_that_move() {
     let cluster = start_cluster(1, "test_account_v1", 6);
     let _traffic = Traffic::start(&cluster);

@@ -18,7 +18,10 @@ use crate::output::{OutputOptions, Text, format_list, format_time};
 const MAX_LISTED_COMPONENT_COUNT: usize = 20;
 
 pub fn describe_silent_shards(shards: &BTreeSet<ShardId>) -> String {
-    format!("shards=[{}] did not answer; see `vatwork cluster status`", format_list(shards))
+    format!(
+        "shards=[{}] did not answer, or have moved components to a shard that did not; see `vatwork cluster status`",
+        format_list(shards)
+    )
 }
 
 pub fn describe_state(rollout: &Rollout) -> String {

@@ -3,7 +3,7 @@
 use vatwork_types::{
     RolloutId, ShardId,
     abi::{ModuleHash, limits::MAX_IDENTIFIER_BYTES},
-    cluster_map::Grant,
+    cluster_map::{Grant, TokenRecord},
     request::RequestError,
     rollout::{
         MAX_BATCH_SIZE, MAX_ROLLOUT_ARGUMENT_BYTES, MAX_ROLLOUT_TEXT_BYTES, Rollout,
@@ -134,13 +134,20 @@ impl Controller {
             let source = self.get_rollout(source)?;
             inherit_from_source(&mut plan, &source);
         }
+        let selects_by_tag = plan.module.is_some() && plan.from.is_empty() && plan.labels.is_empty();
+        if selects_by_tag
+            && let Some(TokenRecord { grant: Grant::Release(scope), .. }) =
+                self.map.tokens.get(&context.principal.token)
+        {
+            plan.labels.clone_from(&scope.labels);
+        }
         self.check_plan_scope(context, &plan)?;
         if let Some(module) = plan.module {
             self.check_module_exists(module)?;
             if let Some(tag) = &plan.tag {
                 let tagged_module = self.get_tagged_module(tag)?;
-                if plan.from.is_empty() && plan.labels.is_empty() {
-                    self.check_stranded_canaries(tag, module)?;
+                if selects_by_tag {
+                    self.check_stranded_components(tag, module)?;
                     plan.from = tagged_module.to_string();
                 }
             }
@@ -172,8 +179,9 @@ impl Controller {
         }
     }
 
-    /// A release that selects by `tag` alone would miss the canaries of an earlier one, which run another module.
-    fn check_stranded_canaries(&self, tag: &str, module: ModuleHash) -> Result<(), RequestError> {
+    /// A release that selects by `tag` alone would miss what an earlier one has left on another module: its canaries,
+    /// or the components that its rollback has not restored.
+    fn check_stranded_components(&self, tag: &str, module: ModuleHash) -> Result<(), RequestError> {
         let ids = (1..=Table::LastRollout.get_row(&self.state, &[]).unwrap_or(0)).rev();
         let mut rollouts = ids
             .take(MAX_EXAMINED_ROLLOUT_COUNT)
@@ -181,19 +189,35 @@ impl Controller {
         let latest = rollouts.find(|Rollout { plan, progress, .. }| {
             plan.tag.as_deref() == Some(tag) && !plan.is_rollback() && progress.upgraded_count > 0
         });
-        match latest {
-            Some(Rollout { id, plan, progress, tag_move: None, rollback: None, .. })
-                if plan.module != Some(module) =>
+        let Some(Rollout { id, plan, progress, tag_move, rollback, .. }) = latest else {
+            return Ok(());
+        };
+        let tagged_module = self.get_tagged_module(tag)?;
+        let Some(stranded_module) =
+            plan.module.filter(|released| ![module, tagged_module].contains(released))
+        else {
+            return Ok(());
+        };
+        let message = match rollback.map(|id| self.get_rollout(id)).transpose()? {
+            None if tag_move.is_none() => format!(
+                "rollout={id} has upgraded component_count={} without moving tag={tag:?}, so the tag does not select \
+                 those; run `vatwork rollout rollback {id}` first, or select by --label",
+                progress.upgraded_count
+            ),
+            // An active rollback is refused by `find_active_rollout`.
+            Some(Rollout { state, progress, .. })
+                if !state.is_active()
+                    && (state != RolloutState::Completed || progress.failed_count > 0) =>
             {
-                let message = format!(
-                    "rollout={id} has upgraded component_count={} without moving tag={tag:?}, so the tag does not select \
-                     those; run `vatwork rollout rollback {id}` first, or select by --label",
-                    progress.upgraded_count
-                );
-                Err(RequestError::Conflict { message })
+                format!(
+                    "the rollback of rollout={id} has left components that tag={tag:?} does not select; repeat \
+                     `vatwork rollout rollback {id}`, or release to those with `--from {stranded_module:.12}`, and then \
+                     to the others with `--from {tagged_module:.12} --tag {tag}`"
+                )
             }
-            _ => Ok(()),
-        }
+            _ => return Ok(()),
+        };
+        Err(RequestError::Conflict { message })
     }
 
     fn get_tagged_module(&self, tag: &str) -> Result<ModuleHash, RequestError> {
