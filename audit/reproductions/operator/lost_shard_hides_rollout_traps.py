@@ -1,9 +1,9 @@
 # test: pass
-# test: pass --unchecked
+# test: pass --no-traps
 """After `resume --force`, a rollout must halt at the next trap, also if the canary that trapped first is lost.
 
 That canary traps 20 times, and its shard is then replaced. The other canary traps 3 times. The control loses no shard.
-With `--unchecked` the command is killed before the 20 traps, so none is accepted, and the other canary does not trap.
+With `--no-traps` no canary traps, and the loss alone must halt the rollout.
 """
 
 import sys
@@ -45,24 +45,29 @@ def run_scenario():
 
     start = cluster.start_command("rollout", "start", new_module, "--from", old_module, "--canary", 2, "--soak", "60s")
     assert wait_until(is_soaking, 60)
-    is_unchecked = "--unchecked" in sys.argv
-    if is_unchecked:
+    has_traps = "--no-traps" not in sys.argv
+    if not has_traps:
         start.kill()
-    cause_traps("remote", 20)
-    if not is_unchecked:
+    else:
+        cause_traps("remote", 20)
         assert start.wait(60) == 1
         resumption = cluster.start_command("rollout", "resume", 1, "--force")
         assert wait_until(is_soaking, 20)
         resumption.kill()
     if not IS_CONTROL:
         replace_second_shard(cluster)
-    cause_traps("first", 0 if is_unchecked else 3)
+    cause_traps("first", 3 if has_traps else 0)
     resumption = cluster.start_command("rollout", "resume", 1)
     while resumption.poll() is None:
         cluster.call_method("first", "get_version")  # A soak needs deliveries.
         time.sleep(1)
     version = cluster.call_method("last", "get_version")
-    return version == 1, f"after the traps: exit_code={resumption.returncode}, the last target has version={version}"
+    reason = cluster.query_json("rollout", "status", 1)["rollout"]["halt_reason"] or ""
+    is_halted = version == 1 and (has_traps or "loss_count=1" in reason)
+    return (
+        is_halted,
+        f"exit_code={resumption.returncode}, halt_reason={reason!r}, the last target has version={version}",
+    )
 
 
 run_reproduction(run_scenario)

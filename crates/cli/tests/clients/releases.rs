@@ -180,8 +180,9 @@ fn release_by_a_tag_alone_takes_the_labels_of_a_release_token() {
 fn release_by_a_tag_alone_is_refused_while_a_rollback_has_left_components() {
     let cluster = start_cluster(1, "test_account_v1", 2);
     cluster.run("tag set account test_account_v1.wasm");
-    let status = cluster
-        .run_json("rollout start test_account_v3.wasm --tag account --soak 0s --allow-irreversible");
+    let status = cluster.run_json(
+        "rollout start test_account_v3.wasm --tag account --soak 0s --allow-irreversible",
+    );
     let frozen = status["targets"][0]["target"]["component"].as_str().unwrap();
     cluster.run(&format!("call {frozen} freeze"));
     assert_eq!(cluster.execute("rollout rollback 1").status.code(), Some(1));

@@ -199,6 +199,23 @@ fn traps_count_after_their_canaries_are_rolled_back_or_terminated() {
     cluster.assert_failure("rollout resume 1", "trap_count=3");
 }
 
+#[test]
+fn new_trap_halts_the_rollout_after_that_of_a_terminated_canary_is_accepted() {
+    let cluster = start_cluster(1, "test_worker_v2", 3);
+    cluster.run("rollout start test_worker_v1.wasm --label tier=a --canary 2 --soak 1h --detach");
+    wait_for_upgrades(&cluster, 2);
+    let halt_by_trap = |canary: &str| {
+        wait_until(|| get_first_rollout(&cluster)["state"] == "soaking");
+        cluster.run(&format!(r#"call {canary} process_job {{"job":13}} --one-way"#));
+        cluster.assert_failure("rollout watch 1", "trap_count=1");
+    };
+    halt_by_trap(&get_target(&cluster, 0));
+    cluster.run(&format!("terminate {}", get_target(&cluster, 0)));
+    let _command = BackgroundCommand::start(&cluster, "rollout resume 1 --force");
+    halt_by_trap(&get_target(&cluster, 1));
+    assert_eq!(count_incarnations(&cluster), [(1, 1), (2, 1)]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn rollback_refuses_an_upgrade_that_another_driver_still_has_in_flight() {
     let cluster = TestCluster::start(1);

@@ -35,13 +35,15 @@ fn create_failure() -> TargetOutcome {
 
 impl Fixture {
     /// Sends `request` twice, with a leader change in between, as a client's resend would. The second one changes
-    /// nothing but the count of the driver's steps.
+    /// nothing but the count of the driver's steps, and gets the same answer unless it is a step.
     fn request_rollout(&mut self, request: RolloutRequest) -> Result<Rollout, String> {
+        let is_step = matches!(request, RolloutRequest::Step { .. });
         let request = ControlRequest::Rollout(request.into());
         let response = self.execute_request(request.clone());
         let rollouts = self.list_rollouts();
         self.replace_leader();
-        self.execute_request(request);
+        let second_response = self.execute_request(request);
+        assert!(is_step || second_response == response, "second_response={second_response:?}");
         assert_eq!(self.list_rollouts(), rollouts);
         match response {
             Response::Control(response) => match *response {

@@ -134,7 +134,8 @@ impl Controller {
             let source = self.get_rollout(source)?;
             inherit_from_source(&mut plan, &source);
         }
-        let selects_by_tag = plan.module.is_some() && plan.from.is_empty() && plan.labels.is_empty();
+        let selects_by_tag =
+            plan.module.is_some() && plan.from.is_empty() && plan.labels.is_empty();
         if selects_by_tag
             && let Some(TokenRecord { grant: Grant::Release(scope), .. }) =
                 self.map.tokens.get(&context.principal.token)
