@@ -94,3 +94,7 @@ And do the first two lower `settlement`'s tail? Only the full mesh of 80 machine
 ## Third question
 
 Does automatic placement give default placement the figures of `near` at full size, how soon, and also with trades across markets and the loss of a machine?
+
+## Fourth question
+
+Does one entry in flight help if only saturated machines have it? And do it or the batched appends lower the peak throughput?

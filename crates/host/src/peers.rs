@@ -115,6 +115,13 @@ impl Peers {
         }
     }
 
+    /// Whether the last packet of `node` asked for an interval between foreground frames.
+    pub fn is_short_of_packets(&self, node: NodeId) -> bool {
+        let intervals =
+            self.peers.get(&node).map(|peer| peer.requested_intervals).unwrap_or_default();
+        !intervals.get_interval(PacketClass::ForegroundFrames).is_zero()
+    }
+
     pub fn is_up(&self, node: NodeId) -> bool {
         matches!(self.get_liveness(node), Liveness::Up { .. })
     }

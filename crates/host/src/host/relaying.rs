@@ -105,6 +105,7 @@ impl Host {
         let peers = map.nodes.keys().copied().filter(|node| !direct_nodes.contains(node));
         self.relays.build_tree(hub, &Vec::from_iter(peers), |node| {
             !self.peers.is_down(node)
+                && !self.peers.is_short_of_packets(node)
                 && !map.down_nodes.contains(&node)
                 && self.peers.get_starvation_percent(node) < MIN_STARVED_PERCENT
         });

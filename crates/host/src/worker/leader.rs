@@ -81,7 +81,7 @@ pub struct Leader {
     machine: Machine,
     /// For every machine but a migrator, which writes stored rows itself.
     translation: RowTranslation,
-    pipeline_depth: usize,
+    pub pipeline_depth: usize,
     uncommitted_entries: VecDeque<UncommittedEntry>,
     /// Whether the machine has been called since its last batch.
     may_have_batch: bool,

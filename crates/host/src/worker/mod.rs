@@ -33,6 +33,7 @@ use leader::{Leader, Machine};
 use leadership::set_kernel_shards;
 use migration::Migrations;
 use module_observer::ModuleObserver;
+use open_batch::choose_pipeline_depth;
 pub(crate) use protocol::{Command, Event, WorkerSummary};
 pub use protocol::{WorkerInput, WorkerOutput};
 use shard_scheduler::ShardScheduler;
@@ -271,6 +272,8 @@ impl Worker {
             }
             Command::Tick { machine_busy_percent } => {
                 self.replicator.set_machine_busy_percent(machine_busy_percent);
+                let depth = choose_pipeline_depth(self.config.pipeline_depth, machine_busy_percent);
+                self.leaders.values_mut().for_each(|leader| leader.pipeline_depth = depth);
                 iter_kernels(&mut self.leaders).for_each(|kernel| kernel.handle_tick(now));
                 self.uncompiled_modules.retain(|&module| is_compiling(&*self.engine, module));
                 self.expire_cuts(now);

@@ -12,6 +12,15 @@ const FULL_BATCH_COST: Duration = Duration::from_millis(3);
 /// With [`FULL_BATCH_COST`], this bounds how far a state machine runs ahead of commit.
 const MAX_UNCOMMITTED_ENTRY_COUNT: usize = 32;
 
+/// From this load on, calls wait longer for a core than they would for the previous commit.
+const MIN_SATURATED_PERCENT: u8 = 60;
+
+/// A saturated machine has one entry in flight, which spreads its packets and syncs over more calls.
+/// See `journal/design/where-the-time-goes.md`.
+pub fn choose_pipeline_depth(max_depth: usize, machine_busy_percent: u8) -> usize {
+    if machine_busy_percent >= MIN_SATURATED_PERCENT { 1 } else { max_depth }
+}
+
 /// A leader's uncommitted entries.
 #[derive(Clone, Copy)]
 pub struct Pipeline {

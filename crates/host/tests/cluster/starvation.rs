@@ -286,3 +286,23 @@ fn only_a_busy_leader_batches_appends_and_a_followers_stall_then_costs_about_thr
         }
     }
 }
+
+#[test]
+fn a_saturated_leader_has_one_entry_in_flight() {
+    // A commit takes 2 ms, and the calls last for 1 s.
+    for (busy_percent, expected_counts) in [(50, 700..=1010), (80, 400..=510)] {
+        let mut cluster = start_cluster_with_loads([(0, 0), (busy_percent, 0), (0, 0)]);
+        let mut counter = start_load(&mut cluster);
+        counter.submit_increments(&mut cluster, 1000, CALL_INTERVAL);
+        let [earlier_count, later_count] = [(); 2].map(|()| {
+            counter.submit_increments(&mut cluster, 4000, CALL_INTERVAL / 8);
+            cluster.get_statuses()[&LEADER].counters.proposals.proposed_entry_count
+        });
+        counter.verify_increments(&mut cluster);
+        let entry_count = later_count - earlier_count;
+        assert!(
+            expected_counts.contains(&entry_count),
+            "busy_percent={busy_percent} entry_count={entry_count}"
+        );
+    }
+}
