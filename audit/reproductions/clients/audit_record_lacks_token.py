@@ -10,6 +10,9 @@ import json
 from harness import IS_CONTROL, run_scenario, start_cluster
 from vatwork import Client
 
+# The operator's call of the method `suspend` has a record too, whose action starts with "call".
+SUSPENSION = '"action":"suspend '
+
 
 async def scenario():
     async with start_cluster(1, shard_count=1) as cluster:
@@ -25,9 +28,9 @@ async def scenario():
             arguments = json.dumps({"id": 1, "target": {"$ref": "admin:ledger"}})
             await cluster.query_json("call", "hub", "resolve_promise", arguments)
             async with asyncio.timeout(20):
-                while "suspend" not in (audit_log := (await cluster.run_command("audit", "--json")).stdout):
+                while SUSPENSION not in (audit_log := (await cluster.run_command("audit", "--json")).stdout):
                     await asyncio.sleep(0.2)
-        (record,) = (json.loads(line) for line in audit_log.splitlines() if "suspend" in line)
+        (record,) = (json.loads(line) for line in audit_log.splitlines() if SUSPENSION in line)
         return [f"record={record}"] if record["token_label"] == "unknown" else []
 
 

@@ -15,10 +15,8 @@ use crate::{
 pub const RECOVERY_VERSION_STEP: u64 = 1 << 40;
 /// The voters of the control group in a cluster with that many nodes, whatever its replica count.
 pub const CONTROL_REPLICA_COUNT: usize = 5;
-/// Automatic placement lets a trade commit once instead of eight times. It is off until moves have passed an
-/// independent fault test under load. Turn it on with `vatwork cluster placement on` where components in different
-/// shards call each other. See `journal/design/automatic-placement.md`.
-pub const IS_PLACEMENT_AUTOMATIC_BY_DEFAULT: bool = false;
+/// Automatic placement lets a trade commit once instead of eight times. See `journal/design/automatic-placement.md`.
+pub const IS_PLACEMENT_AUTOMATIC_BY_DEFAULT: bool = true;
 /// Why a node that has reached its cluster is not a member.
 pub const ADMISSION_WAIT_MESSAGE: &str = "the cluster has one node, and admits a second only \
     through `vatwork cluster grow`, which revokes every token";

@@ -96,11 +96,19 @@ class Client:
 
     def find_host(self, name: str) -> int:
         """Returns the shard that runs a named component. A call from there takes one commit."""
-        return self._driver.run_operation(self._request_generation(name))[2]
+
+        def request_host() -> Steps[int]:
+            return (yield from self._request_generation(name))[2]
+
+        return self._driver.run_operation(request_host())
 
     def get_generation(self, name: str) -> tuple[str, int]:
         """Returns a component's ID and generation. One changes whenever its state is rewound."""
-        return self._driver.run_operation(self._request_generation(name))[:2]
+
+        def request_generation() -> Steps[tuple[str, int]]:
+            return (yield from self._request_generation(name))[:2]
+
+        return self._driver.run_operation(request_generation())
 
     def close(self) -> None:
         """Fails every unanswered request. Sessions that are still open remain until they expire."""

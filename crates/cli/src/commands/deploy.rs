@@ -29,7 +29,7 @@ pub struct Arguments {
     /// Attach a label; may be repeated
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = input::parse_label)]
     labels: Vec<(String, String)>,
-    /// Create the component in this shard
+    /// Create the component in this shard, and pin it there
     #[arg(long)]
     shard: Option<u32>,
     /// Create the component in the shard of this one, so that calls between them take one commit

@@ -48,7 +48,9 @@ impl Controller {
     /// Adds a shard for each node that has joined, if the nodes then outnumber the shards. Each node is considered
     /// once, so a shard that an operator drains later is not replaced.
     pub(super) fn add_shards_for_new_nodes(&mut self) {
-        if !self.map.placement.is_automatic() || self.is_restoring() {
+        // A shard that starts with fewer replicas would stop at the loss of any one of them.
+        let lacks_nodes = self.map.count_usable_nodes() < self.map.replica_count as usize;
+        if !self.map.placement.is_automatic() || self.is_restoring() || lacks_nodes {
             return;
         }
         let mut nodes = Vec::from_iter(self.map.nodes.keys().copied());

@@ -53,10 +53,12 @@ fn joining_nodes_get_an_even_share_of_the_replicas() {
     counter.submit_increments(&mut cluster, 1000, Duration::from_millis(15));
     cluster.wait_until_healthy();
     let map = cluster.get_map();
+    // Each new node adds a shard, so there are six and the control group.
+    assert_eq!(map.shards.len(), 7);
     for node in (1..=6).map(NodeId) {
         assert_eq!(
             map.iter_node_shards(node).filter(|&shard| shard != ShardId::CONTROL).count(),
-            2
+            3
         );
     }
     counter.verify_increments(&mut cluster);

@@ -38,7 +38,7 @@ pub enum Command {
     Undrain(administration::NodeArguments),
     /// Remove a drained node permanently
     Remove(administration::NodeArguments),
-    /// Add shards for new components
+    /// Add shards
     AddShard(administration::AddShardArguments),
     /// Move every component out of shards, which then get no new ones
     DrainShard(placement::DrainArguments),
