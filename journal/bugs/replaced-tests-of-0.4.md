@@ -46,8 +46,8 @@ A model that wrote none of the changes read the diff of each existing test, with
 
 | Test | What it no longer checks | State |
 |---|---|---|
-| `operator/lost_shard_hides_rollout_traps --unchecked` | That a lost canary halts the rollout. The driver outlives the command, so it halts at the first trap, before the loss. No other test reaches the halt for `loss_count` alone. | Restored as `--no-traps`. |
-| `operator/skipped_target_hides_traps`, deleted | That new traps halt a rollout after `resume --force` has accepted those of a terminated canary. `unrecorded_upgrade_of_a_terminated_target_is_not_skipped` is older, and causes no trap. | Restored as `new_trap_halts_the_rollout_after_that_of_a_terminated_canary_is_accepted`. |
+| `operator/lost_shard_hides_rollout_traps --unchecked` | That a lost canary halts the rollout. The driver outlives the command, so it halts at the first trap, before the loss. No other test reaches the halt for `loss_count` alone. | Restored as `--no-traps`, whose control must complete the rollout. |
+| `operator/skipped_target_hides_traps`, deleted | That new traps halt a rollout after `resume --force` has accepted those of a terminated canary. `unrecorded_upgrade_of_a_terminated_target_is_not_skipped` is older, and causes no trap. | Restored in part as `new_trap_halts_the_rollout_after_that_of_a_terminated_canary_is_accepted`. Its canary is recorded before it ends. The original's was not, so traps of an unrecorded, terminated canary remain untested. |
 | `operator/batch_starts_after_abort`, deleted | That no component is upgraded after an abort. Its replacement shows that the controller refuses `BeginBatch`, but no test counts a real driver's upgrades after an abort between batches. | Open. |
 | The controller's `request_rollout` | That a resend gets the same answer. It compares only the stored rollouts, also for an operator's commands, so a resent abort or promotion may be refused unnoticed. | Restored for every request but a step. |
 | The simulator's rollout | That a valid request is never refused. Any step or command may now get `Conflict`, not only an abort. | Follows from `BeginBatch`, but is wider than it needs. |
@@ -55,3 +55,7 @@ A model that wrote none of the changes read the diff of each existing test, with
 | `a_stalling_follower_delays_no_call_and_is_not_chosen_as_the_successor`, unchanged | The default at every load. A leader whose machine is 25% busy now batches, and another test allows that stall three commit times. The simulator batches always or never, and does not cross the threshold. | Accepted for the CPU time. |
 | The simulator's `Marker::find_ids` | That each marker has a valid ID. It skips malformed ones as well as split ones, in runs without moves too. | Open. |
 | The recount's `may_await_attempt` | That a resolver's holder watches the attempt which its record names. Any session passes, as does any component that has moved. | Open. |
+
+Another model read the diffs of those three restorations and of the later test changes, up to turning automatic placement on. Apart from the unrecorded canary, it found no weaker check.
+`joining_nodes_get_an_even_share_of_the_replicas` expects three replicas on each node instead of two, because each added node now adds a shard.
+`clients/audit_record_lacks_token` selects the suspension's record by its action, because the operator's call now has a record too.

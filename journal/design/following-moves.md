@@ -89,3 +89,12 @@ A fault test with six nodes found it. A request without a key cannot be repeated
 
 A request to a stale target in the first second of the outage still waits. The keyed session in a former host also keeps its reference to the root until it expires, so that shard stays in the
 reference tree, and its outage stops the component's ordered timers and moves. Releasing the reference needs a way to repeat a key without it.
+
+`known/former_host_stops_timers_and_moves` reproduces that. Its first control, a call without a key, failed too: the node's cached target also holds a reference, until it is evicted.
+These are the results of a move, by the time from the previous move to the outage of the former host:
+
+| HTTP call in the former host | 0 s | 15 s | 260 s |
+|---|---|---|---|
+| None | Aborted | Completed | Not run |
+| Without a key | Aborted | Aborted | Completed |
+| With a key | Aborted | Aborted (20 s) | Aborted |

@@ -3,7 +3,7 @@
 """After `resume --force`, a rollout must halt at the next trap, also if the canary that trapped first is lost.
 
 That canary traps 20 times, and its shard is then replaced. The other canary traps 3 times. The control loses no shard.
-With `--no-traps` no canary traps, and the loss alone must halt the rollout.
+With `--no-traps` no canary traps, and the loss alone must halt the rollout. Its control must complete.
 """
 
 import sys
@@ -65,7 +65,7 @@ def run_scenario():
     reason = cluster.query_json("rollout", "status", 1)["rollout"]["halt_reason"] or ""
     is_halted = version == 1 and (has_traps or "loss_count=1" in reason)
     return (
-        is_halted,
+        version == 2 if IS_CONTROL and not has_traps else is_halted,
         f"exit_code={resumption.returncode}, halt_reason={reason!r}, the last target has version={version}",
     )
 
