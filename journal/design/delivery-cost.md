@@ -153,3 +153,31 @@ The kernel's `call` benchmark seemed to have grown by 10%. These are Callgrind's
 The whole process had grown by 9%, but two fifths of that were the spawns of its setup, which now describe and store layouts. Each batch also called
 `flush` and `evict` for every table, so each new table cost every batch. What remains of a call is eight more lookups of cached rows, mostly for the session's
 owner and quota, the record stamps and the spawn tree, and the fair queue. We suspected new allocations, but that was only a change of inlining.
+
+## The cost of moves and method counters in release 0.4
+
+Three alternating runs of `vatwork-shard-bench call` took 10.5; 10.3; 9.7 µs at `7ad17d7e` and 15.4; 11.3; 13.8 µs at `b3dc0657`. **We could reproduce only
+2 to 8% of slowdown, and compiling the kernel as one codegen unit removes it.**
+
+All builds below have thin LTO. Instructions are Callgrind's count for each message, with the driver, in the second run of 20,000 messages. For that count
+the benchmark was patched to read no clock. Times are the leader's µs, from builds that ran at the same time on one core of a loaded machine.
+
+| Build | `call`, instructions | `chain`, instructions | `call`, µs | `chain`, µs |
+|---|---|---|---|---|
+| `7ad17d7e` | 59,497 | 116,569 | 18.5; 19.0; 18.4; 18.9 | 52.2; 50.7; 51.8; 52.9 |
+| `8e58ccd7` | 61,698 | 121,256 | 19.9; 20.3; 19.5; 19.7 | 55.7; 54.1; 56.0; 54.9 |
+| **With one codegen unit for the kernel (adopted)** | 59,318 | 115,943 | 18.5; 19.1; 18.4; 19.0 | 52.2; 50.6; 51.2; 52.3 |
+| Instead, one read of the lane's head fewer | 61,893 | 121,051 | | |
+| And `HolderKind` hashed as one word | 61,600 | 120,752 | 19.6; 20.1; 19.4; 19.7 | 55.3; 53.7; 55.6; 54.6 |
+| And a fast path for integers below 128 | 61,637 | 118,624 | 19.6; 20.3; 19.4; 19.8 | 54.8; 53.0; 55.3; 54.4 |
+
+An earlier comparison of the first two builds differed by 4 to 6% for `call` and 1 to 3% for `chain`.
+
+No feature stands out in the profile. The functions that count methods take about 220 instructions of a call. Automatic placement, which the table leaves off, adds 72
+to `call` and 591 to `chain`. The largest differences are hash table operations and key encoders that were no longer inlined: a call made 11 out-of-line calls to
+`rustc_entry` instead of 3. We think that the kernel's growth changed its partition into codegen units. The older commit was not built with one unit, so it may gain as well.
+
+One unit costs build time: the benchmark took 257 s instead of 125 s to build on the loaded machine. The simulator's profile keeps its 256 units. The gain of a
+profile-guided build was not measured.
+
+The three changes to the source were dropped. The first two are within the noise of inlining. The third gains about 1% for `chain` only, and changes every guest.
