@@ -177,7 +177,7 @@ No feature stands out in the profile. The functions that count methods take abou
 to `call` and 591 to `chain`. The largest differences are hash table operations and key encoders that were no longer inlined: a call made 11 out-of-line calls to
 `rustc_entry` instead of 3. We think that the kernel's growth changed its partition into codegen units. The older commit was not built with one unit, so it may gain as well.
 
-One unit costs build time: the benchmark took 257 s instead of 125 s to build on the loaded machine. The simulator's profile keeps its 256 units. The gain of a
-profile-guided build was not measured.
+One unit costs build time: on the loaded machine, the workspace's crates of `vatwork` took 332 s instead of 220 s, with the same CPU time. The simulator's profile keeps its 256 units. The gain was
+not measured on an idle machine, with real nodes, or in a profile-guided build.
 
 The three changes to the source were dropped. The first two are within the noise of inlining. The third gains about 1% for `chain` only, and changes every guest.
