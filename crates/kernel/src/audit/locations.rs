@@ -1,16 +1,19 @@
 //! Checks that each resolver is where the [location](crate::ordering::locations) in its record leads.
 
+use std::ops::ControlFlow;
+
 use rustc_hash::FxHashMap;
 use vatwork_types::{ShardId, state::StateReader};
 
-use super::{Readers, read_row, visit_items_in_transit, visit_rows};
+use super::{Readers, moves::MoveIndex, read_row, visit_items_in_transit, visit_rows};
 use crate::{
     channels::frame::Item,
-    identity::{HolderId, HolderKind, Message, PromiseId, Resolver},
+    identity::{HolderId, Message, PromiseId, Resolver},
     moves::image::Row,
     ordering::locations::{Location, LocationReport},
     storage::{
-        rows::{Event, Referent, Subscriber},
+        KeyRange, decode,
+        rows::{Event, Referent, Subscriber, Watcher},
         schema::*,
     },
 };
@@ -33,13 +36,14 @@ enum Container {
 
 struct LocationAuditor<'a, F> {
     readers: &'a Readers<'a>,
+    moves: &'a MoveIndex,
     /// The latest report of each promise that its record has yet to receive.
     reports_in_transit: FxHashMap<PromiseId, LocationReport>,
     visit: F,
 }
 
 /// Visits each resolver in `readers` whose record is there too, and does not lead to it.
-pub fn visit_misplaced_resolvers(readers: &Readers, visit: impl FnMut(MisplacedResolver)) {
+pub fn visit_misplaced_resolvers(readers: &Readers, moves: &MoveIndex, visit: impl FnMut(MisplacedResolver)) {
     let mut reports_in_transit = FxHashMap::default();
     visit_items_in_transit(readers, |_, _, item| {
         if let Item::Location(promise, report) = item
@@ -48,7 +52,7 @@ pub fn visit_misplaced_resolvers(readers: &Readers, visit: impl FnMut(MisplacedR
             reports_in_transit.insert(promise, report);
         }
     });
-    let mut auditor = LocationAuditor { readers, reports_in_transit, visit };
+    let mut auditor = LocationAuditor { readers, moves, reports_in_transit, visit };
     visit_items_in_transit(readers, |_, peer, item| auditor.check_item(peer, &item));
     for (shard, reader) in readers {
         auditor.check_shard(*shard, *reader);
@@ -119,15 +123,26 @@ impl<F: FnMut(MisplacedResolver)> LocationAuditor<'_, F> {
             .for_each(|resolver| self.check_resolver(resolver, actual, container));
     }
 
-    /// Whether `holder` can have a retried call that waits for `attempt`. A move subscribes its watchers anew.
+    /// Whether `holder` in `shard` watches `attempt`, as a retried call does. That cannot be checked during its transfer.
     fn may_await_attempt(&self, shard: ShardId, holder: HolderId, attempt: PromiseId) -> bool {
-        self.readers.get(&shard).is_none_or(|&reader| {
-            let subscriber =
-                read_row(reader, PromiseKey(attempt)).and_then(|row| row.first_subscriber);
-            matches!(subscriber, Some(Subscriber::Watcher(watcher, _)) if watcher == holder)
-                || holder.kind != HolderKind::Component
-                || read_row(reader, RouteKey(holder.to_component(shard))).is_some()
-        })
+        let component = holder.to_component(shard);
+        if holder.is_session() {
+            return false;
+        } else if self.moves.find_transfer(component).is_some() {
+            return true;
+        }
+        let reader = self.readers[&shard];
+        let subscriber = read_row(reader, PromiseKey(attempt)).and_then(|row| row.first_subscriber);
+        let mut is_watched = matches!(subscriber, Some(Subscriber::Watcher(watcher, _)) if watcher == holder);
+        // A move subscribes a watcher anew, so it need not be the first subscriber.
+        if !is_watched && self.moves.components.contains_key(&component) {
+            let range = KeyRange::from_prefix::<WatcherKey>(holder);
+            reader.scan(&range.start, &range.end, &mut |_, value| {
+                is_watched = decode::<Watcher>(value).subscriptions.iter().any(|link| link.promise == attempt);
+                if is_watched { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            });
+        }
+        is_watched
     }
 
     fn check_resolver(&mut self, resolver: Resolver, actual: Location, container: Container) {

@@ -99,12 +99,14 @@ pub fn audit_with_scratch(
     let (moves, mut unfinished_moves) =
         (MoveIndex::read(&readers), Findings::new(max_listed_count));
     moves.check_hosts(&readers, &mut mismatches);
+    moves.check_dependents(&readers, &mut mismatches);
     moves.describe_unfinished_moves(&readers, &mut unfinished_moves);
     let graph = build_graph(&readers, &moves, sorter, &mut mismatches);
     mismatches.extend(charges::find_charge_mismatches(&readers));
     bodies::check_bodies(&readers, &mut mismatches);
     locations::visit_misplaced_resolvers(
         &readers,
+        &moves,
         |MisplacedResolver { resolver, actual, recorded }| {
             mismatches.extend(recorded.map(|recorded| {
                 format!(
@@ -150,27 +152,34 @@ fn build_graph<'m>(
     graph
 }
 
-/// The pending promises whose resolver is in none of these shards, nor in their outboxes.
+/// The pending promises whose resolver is in none of these shards, nor in their outboxes. `skipped_resolvers` has the
+/// promise of each one in an outbox that no longer counts. Its receiver may have passed it on without an acknowledgement.
 pub(crate) fn list_orphaned_promises(
     readers: &Readers,
     moves: &MoveIndex,
+    skipped_resolvers: &[PromiseId],
     sorter: Box<dyn Sorter>,
 ) -> Vec<PromiseId> {
-    let (mut pending, mut resolvable) = (BTreeSet::new(), BTreeSet::new());
+    let (mut pending, mut resolver_counts) = (BTreeSet::new(), BTreeMap::<_, i64>::new());
     // The result of a one-way message has no promise record, so it is not a `PendingPromise`.
     for reader in readers.values() {
         visit_rows(*reader, |OneWayResultKey(promise), _| pending.extend([promise]));
     }
-    build_graph(readers, moves, sorter, &mut Findings::new(0)).visit_facts(|node, fact, _| match (
-        node, fact,
-    ) {
-        (Node::Promise(_, promise), Fact::PendingPromise) => pending.extend([promise]),
-        (Node::Promise(_, promise), Fact::HasResolver | Fact::HasReceipt) => {
-            resolvable.extend([promise])
+    for promise in skipped_resolvers {
+        pending.insert(*promise);
+        *resolver_counts.entry(*promise).or_default() -= 1;
+    }
+    build_graph(readers, moves, sorter, &mut Findings::new(0)).visit_facts(|node, fact, multiplicity| {
+        match (node, fact) {
+            (Node::Promise(_, promise), Fact::PendingPromise) => pending.extend([promise]),
+            (Node::Promise(_, promise), Fact::HasResolver | Fact::HasReceipt) => {
+                *resolver_counts.entry(promise).or_default() += multiplicity as i64
+            }
+            _ => {}
         }
-        _ => {}
     });
-    pending.difference(&resolvable).copied().collect()
+    pending.retain(|promise| resolver_counts.get(promise).is_none_or(|count| *count <= 0));
+    pending.into_iter().collect()
 }
 
 fn count_table_rows(readers: &recount::Readers) -> BTreeMap<&'static str, u64> {

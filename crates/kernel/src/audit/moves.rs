@@ -162,6 +162,25 @@ impl MoveIndex {
         }
     }
 
+    /// The exit of a component finds its messages to promises only in its host.
+    pub(super) fn check_dependents(&self, readers: &Readers, mismatches: &mut Findings) {
+        for (&shard, &reader) in readers {
+            visit_rows(reader, |PipelinedKey(promise, _), message| {
+                let component = message.sender.to_component();
+                if !message.sender.holder.is_session()
+                    && let Some(moved) = self.components.get(&component)
+                    && moved.is_live
+                    && moved.transfer.is_none()
+                    && !moved.hosts.contains(&shard)
+                {
+                    mismatches.push(format!(
+                        "component={component} has left a message to {promise} in shard={shard}"
+                    ));
+                }
+            });
+        }
+    }
+
     pub(super) fn describe_unfinished_moves(&self, readers: &Readers, findings: &mut Findings) {
         for (component, moved) in &self.components {
             if let Some(Transfer { source, destination }) = moved.transfer {

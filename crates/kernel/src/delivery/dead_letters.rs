@@ -74,8 +74,9 @@ impl Kernel {
     }
 
     pub(crate) fn store_dead_letter(&mut self, component: HolderId, event: Event, cause: String) {
-        let is_collected = self.store.find_collected_exit(component).is_some();
-        let component = if is_collected { HolderId::KERNEL } else { component };
+        // Its exit record may be collected, or it may have been lost with a shard.
+        let component =
+            self.store.get(ComponentKey(component)).map_or(HolderId::KERNEL, |_| component);
         if component == HolderId::KERNEL {
             self.store
                 .get_slot(ComponentKey(component))

@@ -95,8 +95,6 @@ impl Kernel {
             "not kept: the message of sender={sender} ran, and its deferred result was rejected"
         ));
         let message = Message::new(sender, COMMITTED_TARGET, method, arguments, trace);
-        // The component may have been lost with its shard.
-        let holder = self.store.find_component(holder).map_or(HolderId::KERNEL, |_| holder);
         self.store_dead_letter(holder, Event::Message(Box::new(message)), cause);
     }
 }

@@ -104,8 +104,10 @@ fn decide_fate(survivors: &Readers, component: ComponentId, moved: &MovedCompone
         match (survivors.get(&source), survivors.get(&destination)) {
             (Some(reader), None) => {
                 let export = read_row(*reader, ImageExportKey(get_holder(source)));
-                let is_sent = export.is_none_or(|export| export.is_sent());
-                return if is_sent { Fate::Lost } else { Fate::PartlyExported(transfer) };
+                // After its last page, the lost shard may even have passed it on to a survivor.
+                if export.is_some_and(|export| !export.is_sent()) {
+                    return Fate::PartlyExported(transfer);
+                }
             }
             (None, Some(reader))
                 if moved.hosts.is_empty()

@@ -10,6 +10,7 @@ use crate::{
     audit::{
         Readers,
         locations::{MisplacedResolver, visit_misplaced_resolvers},
+        moves::MoveIndex,
         read_row, visit_rows,
     },
     channels::frame::{Item, decode_items},
@@ -47,6 +48,8 @@ pub struct Survey {
     pub charge_balances: BTreeMap<Sender, i64>,
     /// Promises whose resolver was in a lost shard, or on its way to one.
     pub orphaned_promises: Vec<PromiseId>,
+    /// The promise of each resolver in a segment that a lost shard has not acknowledged.
+    pub skipped_resolvers: Vec<PromiseId>,
     /// The locations of the resolvers in survivors whose last report was lost.
     pub lost_reports: Vec<(PromiseId, LocationReport)>,
     /// The proxies that await an outcome from a lost shard.
@@ -68,7 +71,7 @@ pub struct SentBody {
 }
 
 impl Survey {
-    pub fn read_survivors(readers: &Readers, lost_shards: &BTreeSet<ShardId>) -> Self {
+    pub fn read_survivors(readers: &Readers, moves: &MoveIndex, lost_shards: &BTreeSet<ShardId>) -> Self {
         let mut survey = Self::default();
         for (&shard, &reader) in readers {
             visit_rows(reader, |ChannelKey(peer), row| {
@@ -99,7 +102,7 @@ impl Survey {
                 }
             });
         }
-        visit_misplaced_resolvers(readers, |MisplacedResolver { resolver, actual, .. }| {
+        visit_misplaced_resolvers(readers, moves, |MisplacedResolver { resolver, actual, .. }| {
             survey
                 .lost_reports
                 .push((resolver.promise, LocationReport::from_stored(resolver, actual)));
@@ -219,7 +222,7 @@ impl Survey {
             Item::Image(page) => page.rows.iter().flat_map(Row::list_resolvers).collect(),
             _ => Vec::from_iter(item.get_message().into_iter().flat_map(Message::iter_resolvers)),
         };
-        self.orphaned_promises.extend(resolvers.iter().map(|resolver| resolver.promise));
+        self.skipped_resolvers.extend(resolvers.iter().map(|resolver| resolver.promise));
         for mut message in item.list_messages().into_iter().filter(Message::is_one_way) {
             inline_body(&mut message.arguments, |key| read_row(reader, key));
             self.unacknowledged_messages.entry(lost_shard).or_default().push(message);

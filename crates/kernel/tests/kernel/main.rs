@@ -18,6 +18,7 @@ mod incidents;
 mod ingress;
 mod large_values;
 mod lost_shards;
+mod move_faults;
 mod overload;
 mod pending_commands;
 mod placement;

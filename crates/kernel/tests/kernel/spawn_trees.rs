@@ -439,6 +439,35 @@ fn proof_of_a_terminated_member_follows_its_messages() {
     assert_eq!(client.call_method::<u64>(receiver, "add", 0), 4);
 }
 
+/// The order reaches the source after the export, and the destination before the image.
+#[test]
+fn termination_of_a_tree_returns_only_when_a_member_in_transit_has_ended() {
+    let mut transit_count = 0;
+    for round_count in 0..40 {
+        let (mut client, growth) = start_cluster(SHARD_COUNT, u64::MAX);
+        let root = spawn_root(&mut client, Growth { child_count: 1, height: 1, ..growth });
+        client.run_until_idle();
+        let member = list_running(&mut client).into_iter().find(|summary| summary.parent.is_some());
+        let admin = import_capability(&mut client, Capability::Admin(member.unwrap().component));
+        client.move_component(admin, 2).unwrap();
+        client.submit_move(admin, 3, 5000);
+        (0..round_count).for_each(|_| client.run_round());
+        client.broken_links.insert((2, 3));
+        let request_id = client.submit_command(create_tree_termination(root.admin));
+        client.run_for(Duration::from_secs(2));
+        if client.audit_state().unfinished_moves.iter().any(|text| text.contains("is moving")) {
+            transit_count += 1;
+            assert_eq!(client.find_final_response(request_id), None, "round_count={round_count}");
+        }
+        client.broken_links.clear();
+        assert_eq!(client.wait_for_response(request_id), Response::Settled(Ok(Value::null())));
+        assert_eq!((list_components(&mut client).len(), list_running(&mut client).len()), (2, 0));
+        client.run_until_idle();
+        client.audit_state();
+    }
+    assert!(transit_count > 0);
+}
+
 #[test]
 fn termination_is_refused_to_a_component_and_below_the_recorded_depth() {
     let (mut client, growth) = start_cluster(1, u64::MAX);

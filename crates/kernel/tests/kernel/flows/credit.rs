@@ -74,6 +74,24 @@ fn stream_to_a_suspended_component_stalls_alone_until_that_resumes() {
     }
 }
 
+/// The target's shard has no route to the producer, so its reports and charges go by way of the home.
+#[test]
+fn stream_of_a_moved_component_stalls_until_its_target_resumes() {
+    let mut client = Client::new(4);
+    let (service, producer) =
+        (spawn_suspended_service(&mut client, 4), spawn_producer(&mut client, 2));
+    client.move_component(producer.admin, 3).unwrap();
+    client.call_method::<()>(producer.root, "produce", create_endless_stream(service.root));
+    client.run_for(Duration::from_secs(4));
+    let queued_bytes = client.inspect_owner(producer.root).storage.queued_bytes;
+    assert!(
+        (CREDIT_BYTES..4 * CREDIT_BYTES).contains(&queued_bytes),
+        "queued_bytes={queued_bytes}"
+    );
+    client.audit_state();
+    check_stream_resumes(&mut client, service);
+}
+
 #[test]
 fn stream_to_an_unresolved_promise_has_the_credit_of_a_cycle_until_that_resolves() {
     let mut client = Client::new(2);
