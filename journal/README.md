@@ -95,6 +95,7 @@ open bugs.
 - [Threads, sockets and memory of a node](design/node-threads.md)
 - [Old modules are refused, and their data opens whole](design/old-modules.md)
 - [Certificates, tokens and the service unit](design/operator-tools.md)
+- [Moves under faults: oracles, charges and lost shards](design/moves-under-faults.md)
 - [An oracle for the order of proofs and timers](design/order-oracle.md)
 - [Limiting outcomes before their commit](design/outcomes-before-commit.md)
 - [A pause after a delivery that exceeds its write window](design/overdraft-pause.md)

@@ -33,6 +33,7 @@ impl Simulation {
     pub fn recover_from_faults(&mut self) -> bool {
         tracing::debug!(time_us = self.workload.cluster.time.0, "faults stop");
         self.workload.modules.recorder.borrow_mut().are_faults_stopped = true;
+        self.workload.set_automatic_placement(false);
         if !self.wait_for_repair() {
             tracing::info!("a group lost its majority");
             self.audit_state();

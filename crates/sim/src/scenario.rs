@@ -54,6 +54,8 @@ pub struct Scenario {
     pub rollout_step: Option<u32>,
     /// For each operation, that a move precedes it. 0 unless the run [has moves](Self::add_moves).
     pub move_probability: f64,
+    /// Until the faults stop.
+    pub has_automatic_placement: bool,
 
     pub session_count: usize,
     /// Also the retention of idempotency keys. A run with a backup has the long one, because a
@@ -124,6 +126,7 @@ impl Scenario {
             uses_backup_token: false,
             rollout_step,
             move_probability: 0.0,
+            has_automatic_placement: false,
             session_count: random.random_range(1..=3),
             idle_timeout_s: if has_expiry {
                 choose_value(random, [1, 1, 3])
@@ -150,6 +153,11 @@ impl Scenario {
     pub fn add_moves(&mut self, random: &mut impl Rng) {
         self.shard_count = self.shard_count.max(2);
         self.move_probability = choose_value(random, [0.1, 0.3, 0.8]);
+        self.has_automatic_placement = random.random_bool(0.25);
+        if self.has_automatic_placement {
+            // A component stays in its shard for at least 10 s.
+            self.step_interval = Delay::new(Duration::from_millis(100), Duration::from_secs(1));
+        }
     }
 
     pub fn has_moves(&self) -> bool {

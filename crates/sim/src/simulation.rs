@@ -4,7 +4,10 @@ use std::{rc::Rc, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tracing_subscriber::{filter::LevelFilter, layer::SubscriberExt};
+use tracing_subscriber::{
+    filter::{LevelFilter, Targets},
+    layer::SubscriberExt,
+};
 use vatwork_types::{MonotonicTime, control::ControlRequest};
 
 use crate::{
@@ -56,7 +59,11 @@ pub fn run_seed(seed: u64, options: RunOptions) -> RunReport {
     let subscriber = tracing_subscriber::registry()
         .with(prints_trace.then_some(printer))
         .with(event_counter.clone())
-        .with(if prints_trace { LevelFilter::TRACE } else { LevelFilter::INFO });
+        .with(
+            Targets::new()
+                .with_default(if prints_trace { LevelFilter::TRACE } else { LevelFilter::INFO })
+                .with_target("vatwork_kernel::lifecycle::placement::automatic", LevelFilter::TRACE),
+        );
     let mut report = tracing::subscriber::with_default(subscriber, || run_clusters(seed, options));
     report.coverage.add_counts(&event_counter.0.lock());
     report
@@ -153,6 +160,7 @@ impl Simulation {
             self.workload.submit_random_operation();
             self.advance_time(Duration::from_millis(30));
         }
+        self.workload.set_automatic_placement(true);
         for step in 0..scenario.step_count {
             let has_components =
                 !self.workload.is_restoring && !self.workload.model.components.is_empty();

@@ -96,6 +96,25 @@ fn seeds_with_a_partial_data_loss_replace_shards_and_keep_every_guarantee() {
 }
 
 #[test]
+fn seeds_with_moves_keep_every_guarantee() {
+    let options = RunOptions { has_moves: true, ..RunOptions::default() };
+    let mut coverage = Coverage::default();
+    for seed in 0..150 {
+        println!("seed={seed}");
+        coverage.add_counts(&run_seed(seed, options).coverage);
+    }
+    for path in [
+        "completed a move",
+        "aborted a move",
+        "aborted the move of an earlier leader",
+        "replacing lost shards",
+        "restore: completed",
+    ] {
+        assert!(coverage.0.contains_key(path), "no seed reached path={path:?}");
+    }
+}
+
+#[test]
 fn backups_with_a_backup_token_complete_and_keep_every_guarantee() {
     let options = RunOptions { uses_backup_token: true, ..RunOptions::default() };
     let mut coverage = Coverage::default();

@@ -16,11 +16,10 @@ impl Marker {
         format!("{}{id:0DIGIT_COUNT$x}", self.0)
     }
 
-    /// Skips a marker that the end of a chunk has split.
     pub fn find_ids(self, bytes: &[u8]) -> impl Iterator<Item = u32> {
-        memchr::memmem::find_iter(bytes, self.0).filter_map(move |offset| {
-            let digits = bytes[offset + self.0.len()..].get(..DIGIT_COUNT)?;
-            u32::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+        memchr::memmem::find_iter(bytes, self.0).map(move |offset| {
+            let digits = String::from_utf8_lossy(&bytes[offset + self.0.len()..][..DIGIT_COUNT]);
+            u32::from_str_radix(&digits, 16).expect("a marker ends with its ID")
         })
     }
 }

@@ -9,6 +9,7 @@ use vatwork_checker::Actor;
 use vatwork_native_engine::to_value;
 use vatwork_types::{
     TraceId,
+    control::ControlRequest,
     inspect::Query,
     request::{RequestBody, Response, ShardRequest},
     session::{Capability, Command, CommandId, SessionOperation},
@@ -245,6 +246,12 @@ impl Workload {
             to_value(MoveArguments { shard, max_pause_ms, pin: false }),
         );
         Some(())
+    }
+
+    pub fn set_automatic_placement(&mut self, is_enabled: bool) {
+        if self.scenario.has_automatic_placement {
+            self.submit_control_request(ControlRequest::SetAutomaticPlacement { is_enabled });
+        }
     }
 
     fn observe_name(&mut self, session: Actor) -> Option<()> {

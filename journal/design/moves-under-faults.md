@@ -1,0 +1,80 @@
+# Moves under faults
+
+## Problem
+
+A [move](moves.md) divides a component among four shards: its home, the source, the destination and each member of its tree. Any of them can fail
+over, be restored or be lost at any step. The recount, the quotas, the termination of trees and `replace-shards` all assumed that an ID names the host.
+
+## Oracles
+
+A move must be invisible, so the existing oracles needed no new rule: the random guest, the [order oracle](order-oracle.md), the simulator's model and the
+checker know no shards. Each test got a further case in which a generator of its own requests moves. The old seeds choose what they chose before.
+
+The recount has the invariants that guests cannot see: one host, every open route names it, every shard with a route is in the tree, no message
+to a promise stays in a former host. At quiescence no route is held, and no held message or row of a transfer remains.
+
+| For an image in transit | Verdict |
+|---|---|
+| Run both kernels on an overlay until it has arrived, and recount that | Reasoned only. The recount would trust the code that it checks, and hold the image in memory. |
+| Recount the split rows exactly | Reasoned only. It repeats the importer. |
+| Treat the component as terminated: its imports, resolvers, bodies and charges count, and its own entries do not | Built. The entries are checked again after the handover. |
+
+| Found by | Frequency | Bug |
+|---|---|---|
+| Random guest | 7 of 40 seeds | A host panicked on an object that had been abandoned in another shard, because it had no count of it. Such an object now gets a row without a parent. |
+| Both kernel tests | Most seeds | A probe returned to the home, and a retried call settled a remote record locally. Directed tests found both at the same time. |
+| Simulator | 8 of 300 | A query read a partly exported or imported component: a panic, or an empty log. |
+| Random loss of shards | 8 of 1,200 | `Leave` goes by way of the host and `Register` to the home, so one overtook the other and a count leaked. The home now has such a release repeated behind the `Register`. |
+| The same | 1 of 200 | A replacement got a reference through a pair that was still open, and so without a route. It would have sent a live component's message to the home. The plan now gives it the route. |
+| The same | 1 of 80 | A lost shard had passed a message on, but not acknowledged it. Its promise was rejected although a survivor had the resolver. The plan now counts the resolvers. |
+| Simulator's leak check | 1 of 1,000 | Two dead letters belonged to a lost component, where nobody could list them. That was a second bug's symptom: one export reorders a promise's queue, and a concurrent one then left its messages behind. |
+
+No guest had noticed those messages in 1,400 seeds, since the former host still forwards them. As an invariant of the recount, the bug failed 3 seeds of 100.
+
+On real processes, the audit's `moves` passed with 40 moves and 20 faults, each during a move. `resize` passed the checker with 6 faults and 194 moves, while three nodes became
+six and three again. That was one run each. The first `resize` never began to measure: the benchmark waits for an idle cluster, and the audit's own clients were running.
+
+## Charges
+
+A shard outside a component's tree knows only its home, so one shard's charges can take two paths, and a decrease can overtake its increase.
+
+| Option | Verdict |
+|---|---|
+| Always go by way of the home, and hold charges during a move | Reasoned only. An outage of the home would keep a moved component at its quota. |
+| Send an early decrease round again | Reasoned only. It spins during a partition. |
+| A signed sum. Any shard that is not the host passes a charge on | Built. It has the old encoding. |
+
+Credit signals are hints, so only the home passes them on, and none can loop.
+
+## Spawn trees
+
+A member in transit is in no shard's scan. The destination ends it on arrival, and a shard confirms nothing while it has a held route. The source cannot
+name the member once its first page has left, so this waits for unrelated moves too.
+
+## Lost shards
+
+The first rule was "lost unless the survivors have all its rows, stored or in transit". That is wrong for an image in a survivor's outbox: the lost
+destination may have imported it, run its inbox and paid a third shard, without acknowledging it. So only a channel between two survivors counts.
+
+| Lost | Result |
+|---|---|
+| A member | It registers again, and the home answers with the route. |
+| The home | The replacement gets the route, and a pending monitor with its subscribers, or the exit bits if the proof exists. |
+| The host | The home is told, and then acts as after an exit, but with a row in `lost_components` instead of exit bits. |
+| The source, before its last page has arrived | The destination discards its rows, and then tells the home. |
+| The destination, after the first page has left | The source finishes its export. The replacement discards the pages, and then tells the home. |
+
+A route with "a version above every survivor's" was the first plan for a lost home. But a move that is past its hold finishes after the cut, and its release must win.
+
+Partial rows are discarded by the exporter, with the shard itself as the destination. Terminating the component would have needed a sweeper that
+tolerates events without lanes and notifications without watchers, and one mistake from a false proof.
+
+## What remains
+
+- A source that exports after the cut to a destination that is then replaced sends an image whose modules and keys were lost. A forced shard's first query aborts
+  such moves, so this needs a source that has not received it, and a cut within seconds of the loss. It was not tested.
+- With one byte of credit, 1 seed of 633 with a lost shard was still draining a backlog after 600 simulated seconds. The cause was not established.
+- The simulator's traffic is too sparse for automatic placement, which a quarter of its seeds with moves enable. Added floods gave 7 automatic moves in about 250 seeds.
+  With them 2 of 1,000 seeds, and with a steady pair of components 4 of about 200, were still working off a backlog when their 180 s ended. The four traces that were
+  read had credits of 1,000 or 4,000 bytes and were still making progress. Whether moves contribute was not established. Neither workload was kept.
+- Each replacement keeps a row for each lost component that had moved.
