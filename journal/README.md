@@ -87,6 +87,7 @@ open bugs.
 - [A lifecycle run of 3.4 million trades](design/long-lifecycle-run.md)
 - [Replacing a lost shard](design/lost-shards.md)
 - [A shard keeps the modules of its latest exits](design/module-retention.md)
+- [Moves under faults](design/moves-under-faults.md)
 - [Moving a live component: holds and routes](design/moves.md)
 - [Only marked entry points suspend](design/must-complete.md)
 - [Verifying which node answers](design/node-identity.md)
@@ -95,7 +96,6 @@ open bugs.
 - [Threads, sockets and memory of a node](design/node-threads.md)
 - [Old modules are refused, and their data opens whole](design/old-modules.md)
 - [Certificates, tokens and the service unit](design/operator-tools.md)
-- [Moves under faults: oracles, charges and lost shards](design/moves-under-faults.md)
 - [An oracle for the order of proofs and timers](design/order-oracle.md)
 - [Limiting outcomes before their commit](design/outcomes-before-commit.md)
 - [A pause after a delivery that exceeds its write window](design/overdraft-pause.md)

@@ -43,7 +43,11 @@ struct LocationAuditor<'a, F> {
 }
 
 /// Visits each resolver in `readers` whose record is there too, and does not lead to it.
-pub fn visit_misplaced_resolvers(readers: &Readers, moves: &MoveIndex, visit: impl FnMut(MisplacedResolver)) {
+pub fn visit_misplaced_resolvers(
+    readers: &Readers,
+    moves: &MoveIndex,
+    visit: impl FnMut(MisplacedResolver),
+) {
     let mut reports_in_transit = FxHashMap::default();
     visit_items_in_transit(readers, |_, _, item| {
         if let Item::Location(promise, report) = item
@@ -133,12 +137,16 @@ impl<F: FnMut(MisplacedResolver)> LocationAuditor<'_, F> {
         }
         let reader = self.readers[&shard];
         let subscriber = read_row(reader, PromiseKey(attempt)).and_then(|row| row.first_subscriber);
-        let mut is_watched = matches!(subscriber, Some(Subscriber::Watcher(watcher, _)) if watcher == holder);
+        let mut is_watched =
+            matches!(subscriber, Some(Subscriber::Watcher(watcher, _)) if watcher == holder);
         // A move subscribes a watcher anew, so it need not be the first subscriber.
         if !is_watched && self.moves.components.contains_key(&component) {
             let range = KeyRange::from_prefix::<WatcherKey>(holder);
             reader.scan(&range.start, &range.end, &mut |_, value| {
-                is_watched = decode::<Watcher>(value).subscriptions.iter().any(|link| link.promise == attempt);
+                is_watched = decode::<Watcher>(value)
+                    .subscriptions
+                    .iter()
+                    .any(|link| link.promise == attempt);
                 if is_watched { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             });
         }

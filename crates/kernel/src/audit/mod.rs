@@ -169,15 +169,15 @@ pub(crate) fn list_orphaned_promises(
         pending.insert(*promise);
         *resolver_counts.entry(*promise).or_default() -= 1;
     }
-    build_graph(readers, moves, sorter, &mut Findings::new(0)).visit_facts(|node, fact, multiplicity| {
-        match (node, fact) {
+    build_graph(readers, moves, sorter, &mut Findings::new(0)).visit_facts(
+        |node, fact, multiplicity| match (node, fact) {
             (Node::Promise(_, promise), Fact::PendingPromise) => pending.extend([promise]),
             (Node::Promise(_, promise), Fact::HasResolver | Fact::HasReceipt) => {
                 *resolver_counts.entry(promise).or_default() += multiplicity as i64
             }
             _ => {}
-        }
-    });
+        },
+    );
     pending.retain(|promise| resolver_counts.get(promise).is_none_or(|count| *count <= 0));
     pending.into_iter().collect()
 }

@@ -58,7 +58,8 @@ pub fn plan_replacements(
     let moves = MoveIndex::read(&survivors);
     let mut survey = Survey::read_survivors(&survivors, &moves, lost_shards);
     survey.routed_components = moved::list_routed_components(&survivors, &moves, lost_shards);
-    survey.orphaned_promises = list_orphaned_promises(&survivors, &moves, &survey.skipped_resolvers, sorter);
+    survey.orphaned_promises =
+        list_orphaned_promises(&survivors, &moves, &survey.skipped_resolvers, sorter);
     let find_losses = |(shard, replica)| (shard, Losses::find(shard, replica, &mut survey));
     let all_losses = Vec::from_iter(stale_replicas.into_iter().map(find_losses));
     let mut replacements = Replacements::build(survey, lost_shards, unix_time_us);

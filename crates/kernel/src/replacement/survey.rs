@@ -71,7 +71,11 @@ pub struct SentBody {
 }
 
 impl Survey {
-    pub fn read_survivors(readers: &Readers, moves: &MoveIndex, lost_shards: &BTreeSet<ShardId>) -> Self {
+    pub fn read_survivors(
+        readers: &Readers,
+        moves: &MoveIndex,
+        lost_shards: &BTreeSet<ShardId>,
+    ) -> Self {
         let mut survey = Self::default();
         for (&shard, &reader) in readers {
             visit_rows(reader, |ChannelKey(peer), row| {
@@ -102,11 +106,15 @@ impl Survey {
                 }
             });
         }
-        visit_misplaced_resolvers(readers, moves, |MisplacedResolver { resolver, actual, .. }| {
-            survey
-                .lost_reports
-                .push((resolver.promise, LocationReport::from_stored(resolver, actual)));
-        });
+        visit_misplaced_resolvers(
+            readers,
+            moves,
+            |MisplacedResolver { resolver, actual, .. }| {
+                survey
+                    .lost_reports
+                    .push((resolver.promise, LocationReport::from_stored(resolver, actual)));
+            },
+        );
         survey
     }
 
