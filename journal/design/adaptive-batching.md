@@ -37,7 +37,7 @@ Under load, depth 2 has the latency of depth 32 with a half to a sixth of its pa
 gain nothing because a follower's sync in progress delays the next entry anyway. Depth 1 halves the
 packets again and costs 0.5 ms at the median and 1 ms at p99. The default is 2.
 
-The model charges nothing for CPU, so on real machines a [saturated node](headroom.md) used depth 1, until [that mode was deleted](fan-in.md).
+The model charges nothing for CPU, so on real machines a [saturated node](headroom.md) used depth 1, until [that mode was deleted](fan-in.md). A machine that is 60% busy [does so again](where-the-time-goes.md#what-each-change-gains).
 
 ## Batching the appends to the slower follower
 

@@ -33,7 +33,7 @@ Nine nodes with `--core-count 2` on six cores and one disk, alternating twice.
 
 The medians fall because the nodes share a disk. On separate machines, the first version added 0.3 to 1 ms, since a commit no longer takes the faster of two followers.
 
-## Why it is off by default
+## Why it was off by default
 
 When the quorum's follower stalls, one commit takes three times as long. In simulation, with commits of 2 ms and a follower that stalls for 30 ms in every 200, the slowest call
 took 7.1 ms, against less than 5 with every append sent at once.
@@ -42,7 +42,21 @@ took 7.1 ms, against less than 5 with every append sent at once.
 
 A leader that syncs lazily should meet the limit, since its own sync takes only 1 ms more. That is reasoned only.
 
+## On busy machines
+
+[On 80 machines](where-the-time-goes.md), packets and syncs were over half of the busy time. Batching saved 20 to 25% of the machines' CPU time and a third to 45% of the packets, and the tail was no worse.
+
+| Option | Verdict |
+|---|---|
+| A faster rule for lateness | Impossible. A stall shows after one commit time at the earliest, and the spare voter then needs another. |
+| Both followers as the quorum, and lazy syncs on the leader | Reasoned only. It meets the limit, but saves no packet, and packets cost more than syncs. |
+| Batch only after a period without stalls | Rejected. The test would pass only because its first stall comes at the start. |
+| **Batch only while the leader's machine is 25% busy** | Built. [Sync pacing](sync-pacing.md) already delays commits at about that load. |
+
+**So the limit of that test holds only below 25%.** Above it, a follower's first stall costs one call about three commit times, which `only_a_busy_leader_batches_appends_and_a_followers_stall_then_costs_about_three_commits` bounds.
+The load is the whole machine's, since interrupts and the network cost as much again as the node's own threads.
+
 ## Details as of 0.4
 
-With `spare_append_delay_ms`, only the fastest followers that complete a majority get each append at once. Other voters get one batch in each such interval,
+While the leader's machine is 25% busy, only the fastest followers that complete a majority get each append at once. Other voters get one batch in each `spare_append_delay_ms`,
 or as soon as an entry has taken twice the usual time. They take over that role when they acknowledge first.

@@ -95,6 +95,17 @@ So the share found the right node, but late, and the failback undid the gain. A 
 any time. [Steal time also follows load](hot-nodes.md), so a node looks healthy once it has yielded. The failback now waits for 90 s after the last such difference,
 and the peak halves in 15 s again. Stalls count from 7 ms instead of 10, because a throttled VM stalls for 8 to 20 ms at a time. **These values were not measured separately.**
 
+## Steal time in short stalls
+
+[On 80 machines](where-the-time-goes.md#what-it-shows), six lost 38 to 49% of their time to their hosts, committed two to three times slower, and reported nothing, because their stalls were under 7 ms. So the share now also
+takes the steal time of `/proc/stat`, which we had rejected as the *only* signal. It counts as a fraction of the time in which the cores had work, because that fraction depends little on the load, and only beyond 25%.
+Single calls' p99 fell from 35 to 17 ms, in one pair of runs.
+
+The first version took no reading in a tick with under six packets. A test showed that a spare voter then looks healthy, and attracts the leadership. Now any message causes a reading.
+
+**It has a cost that is not solved.** A successor is chosen without regard to its load. Where a tenth of the machines lost over a third, a `lifecycle` run had 27 to 39 handovers, and some hubs' machines then
+served 5,000 deliveries a second instead of 3,700, and refused trades. Those machines were not run without the rule.
+
 ## Details as of 0.4
 
 Each node also measures the share of the last second that it lost to its machine. Its own load does not count.
@@ -102,6 +113,7 @@ Each node also measures the share of the last second that it lost to its machine
 | Cause | Lost time, up to 50 ms for each sample | Not measured |
 |---|---|---|
 | Steal time, CPU throttling, other processes | Each stall of the event loop or a worker, beyond 7 ms | Under 200 packets and requests a second |
+| Steal time in shorter stalls | The stolen share of the time in which the cores had work, beyond 25% | A node that gets only heartbeats |
 | A slow network | Every 150 ms, the round trip to most of its groups' nodes, beyond 20 ms | Over 7 MB/s between nodes |
 
 Its packets report the peak of that share, which halves in 15 s. At 7%, a node logs `node is starved`. It hands each

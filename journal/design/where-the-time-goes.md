@@ -10,7 +10,7 @@ A smaller cluster cannot answer that, because the number of messages that share 
 
 80 VMs with two AMD EPYC cores ran one node each, and four with four cores generated the load. The build is `7ad17d7e` with two more counters, in the plain release profile, with default settings.
 `settlement` ran at scale 1: 25,000 messages/s and 200,000 waiters. `lifecycle` had 8 hubs, which were upgraded throughout. Each column is one run on a new cluster, and the checker passed in each.
-[The harness](../../audit/profiling/README.md) sampled every machine five times a second. The shares of CPU time are from `perf` on all machines, in separate runs.
+[The harness](../../audit/profiling/README.md) sampled every machine five times a second. The shares of CPU time are from `perf` on all machines, in separate runs, classified by nearly the rules of `classify_stacks.py`.
 
 These VMs are slower than bare machines. Their traffic passes through tunnels that use their own cores, their data disk is a loop device, and their hosts have other tenants.
 
@@ -20,7 +20,7 @@ These VMs are slower than bare machines. Their traffic passes through tunnels th
 | Sync: median; p99, ms | 0.48; 1.7 | 0.76; 8.1 | 2.3; 16 |
 | The machine's CPU time for a round trip, both ends; for a sync, µs | 610; 240 | 1,430; 490 | 2,210; 1,510 |
 
-**The limits.** A commit is a round trip and a sync: 2.3 ms. A request adds the client's round trip, and half of one between shards. A trade within a shard is one commit, a spread one eight, and a `lifecycle` trade at least five.
+**The limits.** A commit is a round trip and a sync: 2.3 ms. A request adds the client's round trip, and half of one between shards. A trade within a shard is one commit, and a spread one eight. A `lifecycle` trade is three if its contract is beside its hub, and seven otherwise, as nearly all are under load.
 An entry needs a round trip and two syncs, which is 1,090 µs of CPU time, and a call half a round trip on its node. That gives the least CPU time at the measured number of entries, without any computing or frames.
 The storm needs its compilation, and 2.4 µs in the hub's sandbox for each waiter.
 
@@ -29,7 +29,7 @@ The storm needs its compilation, and 2.4 µs in the hub's sandbox for each waite
 | | `settlement` | With `--placement near` | `lifecycle`, 10,000 trades/s |
 |---|---|---|---|
 | **A trade: median; slowest 1%, ms** | 41; 125 | 6.4; 30 | 97; 292 |
-| The median's limit | 27 | 4.2 | 17, which 1,000 trades/s reach |
+| The median's limit | 27 | 4.2 | 24 |
 | A single call: median; slowest 1%; limit | 5.7; 25; 4.2 | 5.6; 24; 4.2 | |
 | **Trades' worst 1 s p99: in the upgrade; before it** | 159; 136 | 36; 30 | 453 |
 | **Waiters resubscribed; limit, s** | 10.2; 2.0 | 12.2; 1.4 | |
@@ -69,7 +69,7 @@ No admitted trade missed its deadline. With seed 9102, whose skew sends more to 
 
 **`settlement` mostly waits, and for the network.** Half of the machines are two thirds idle. A single call's 5.7 ms are the client's round trip (1.9), room in the pipeline (0.5) and the commit (2.8). Medians are within 1.5 times the limit.
 
-**Its tail is slower machines.** About six of the 80 lose over 30% of their time to their hosts, in stalls too short for [the starvation share](starved-leaders.md). Each leads over 1% of the calls, so they set the p99. The loss persists:
+**Its tail is slower machines.** About six of the 80 lose over 30% of their time to their hosts, in stalls too short for [the starvation share](starved-leaders.md). Together they lead several percent of the calls, so they set the p99. The loss persists:
 
 | Steal time in one second, % | 0 to 5 | 10 to 15 | 20 to 25 | 30 to 35 | Over 45 |
 |---|---|---|---|---|---|
@@ -86,15 +86,52 @@ Of that machine's busy time, the node computes for 38% and RocksDB for 23%. Its 
 **`lifecycle`'s last machines have more work.** The eight busiest are the hubs'. Each handles over 4,000 peer packets and 1,250 trades a second, and its worker has work for over 90% of the time, and runs for about 55%.
 A trade passes its hub three times, and an entry there takes 6 to 14 ms instead of 5.
 
-## Second question
+## What each change gains
 
-Which of these lower `lifecycle`'s latency at 10,000 trades/s, each by itself: handing leaderships away from steal time, batched appends to the third replica, and the hubs' relays, frame budget, threads, pipeline depth and sync pacing?
-And do the first two lower `settlement`'s tail? Only the full mesh of 80 machines gives a hub its real number of peers.
+The next questions were which changes lower that latency, each by itself. Only 80 machines give a hub its real number of peers. The variants were switches in one build, on the same machines, with a new cluster for
+each run, and the checker passed in all. A hub's machine differs from run to run, so only differences of about twofold in a p99 mean anything.
 
-## Third question
+| `settlement --placement near --cross-market 0.1`, one run each | Trades: median; p99, ms | Single calls | Worst p99: in the upgrade; before | Storm, s | CPU of the node; the machines, µs |
+|---|---|---|---|---|---|
+| Before | 7.0; 64 | 5.9; 35 | 72; 81 | 10.9 | 727; 1,450 |
+| **[Steal time moves leaderships](starved-leaders.md#steal-time-in-short-stalls)** | 6.1; 36 | 5.2; 17 | 43; 37 | 15.8 | 662; 1,430 |
+| **Also [batched appends](spare-voters.md#on-busy-machines)** | 6.3; 40 | 5.3; 19 | 63; 36 | 7.1 | 629; 1,160 |
+| Also one entry in flight on every machine | 8.0; 50 | 7.2; 22 | 52; 49 | 6.9 | 616; 1,090 |
 
-Does automatic placement give default placement the figures of `near` at full size, how soon, and also with trades across markets and the loss of a machine?
+| `lifecycle` at 10,000 trades/s for 8 s; every run | Median, ms | Worst 1 s p99, ms | CPU per trade, ms | Packets |
+|---|---|---|---|---|
+| Before | 97 | 310 | 4.4 | 17.4 |
+| Steal time | 87 | 290 | 4.1 | 17.1 |
+| Also batched appends, as in all further rows | 83 | 2,695 | 3.9 | 14.9 |
+| No hub is a relay | 80; 75 | 314; 274 | 4.0; 3.9 | 14.9; 15.2 |
+| That, with a budget for frames of 4% instead of 10% | 140 | 361 | 3.7 | 10.1 |
+| A budget of 30% | 92 | 456 | 3.8 | 12.4 |
+| The event loop stays on the worker's thread | 83 | 13,612 | 4.0 | 14.1 |
+| No sync pacing | 99 | 524 | 3.9 | 14.6 |
+| One entry in flight | 83 | 230 | 3.7 | 12.6 |
+| That, and no hub is a relay; with relays from one round trip; with a budget of 20% | 76; 78; 80 | 186; 223; 3,707 | 3.6; 3.7; 3.6 | 12.8; 13.2; 11.6 |
+| *Other machines and another seed, alternating* | | | | |
+| Steal time and batched appends | 80; 73; 76 | 527; 310; 928 | 4.0; 3.8; 3.9 | 15.3; 15.3; 15.4 |
+| **No hub is a relay, and one entry in flight from 60% busy** | 54; 64; 69 | 211; 176; 239 | 3.7; 3.8; 3.7 | 13.8; 14.0; 13.5 |
+| The same from 40% | 61; 66; 81 | 146; 240; 567 | 3.6; 3.6; 3.7 | 13.0; 12.5; 12.6 |
 
-## Fourth question
+A p99 of seconds is a hub that refused trades, which the generator then repeats. One entry in flight halves a hub's entries, and lets more frames share each packet. It costs a lightly loaded shard 1.7 ms, so it starts at 60%.
+The gain of the rule for relays is likely but not proven: hubs were often the relays that timed out.
 
-Does one entry in flight help if only saturated machines have it? And do it or the batched appends lower the peak throughput?
+**The peaks.** On a quiet 32-core machine, `7ad17d7e` alternated with `b3dc0657`, which also has moves and counters for each method. In thousands of messages/s, `call` had 208; 217; 212 against 195; 197; 215, `chain` 93; 92; 81 against 68; 70; 91,
+and `hub` 108; 103; 89 against 97; 104; 86. The leader's thread alone took 10.5; 10.3; 9.7 against 15.4; 11.3; 13.8 µs for a call, **which was not attributed**. We suspected the batched appends for `chain`. These medians of 9 to 11
+alternating runs, each workload on a saturated 8-core machine, do not confirm that:
+
+| Thousands of messages/s | `7ad17d7e` | `b3dc0657` without batched appends | With them | And one entry in flight |
+|---|---|---|---|---|
+| `call` | 195 | 201 | 197 | 202 |
+| `chain`, on two machines | 50; 39 | 43; 40 | 44; 42 | 47; 42 |
+| `hub` | 100 | 94 | 97 | 96 |
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Huge pages for the heap, because a lightly loaded node's caches are cold at each wake-up | Two clusters at once on the same cores: 507; 526 µs a call against 507; 546, and 100 MB more. |
+| Relays only beyond 1,000 round trips, meant as no relays | Nodes still built trees, presumably because a round trip of zero passes any multiple. So a hub without relays was not measured. |
+| Blaming a handover for a second with a p99 of 203 ms | That shard was empty. Nine connections of one generator had retransmitted at once, so its network had stalled. |
