@@ -135,3 +135,50 @@ alternating runs, each workload on a saturated 8-core machine, do not confirm th
 | Huge pages for the heap, because a lightly loaded node's caches are cold at each wake-up | Two clusters at once on the same cores: 507; 526 µs a call against 507; 546, and 100 MB more. |
 | Relays only beyond 1,000 round trips, meant as no relays | Nodes still built trees, presumably because a round trip of zero passes any multiple. So a hub without relays was not measured. |
 | Blaming a handover for a second with a p99 of 203 ms | That shard was empty. Nine connections of one generator had retransmitted at once, so its network had stalled. |
+
+## The table with automatic placement
+
+The question was whether automatic placement gives default placement the figures of `near`. Each column is one run, on its own machines, after 150 to 180 s of moves. The first has the policy of `e302ee5c`, with steal time and batched appends.
+The second is `4fba16bb` with the change of `6bac4922`, on 79 noisier machines, because one failed to start. [The manual](../../docs/performance.md) has the runs of 0.3 beside them. The limits are those measured above.
+
+| | No trades across markets | 10% |
+|---|---|---|
+| Components' messages that stay in their shard | 86% after 50 s, 99% after 90 s | 81% after 70 s, 94% after 130 s |
+| **A trade: median; slowest 1%; limit, ms** | 6.3; 42; 4.2 | 8.2; 83; 4.2 |
+| A single call: median; slowest 1% | 5.6; 28 | 7.0; 42 |
+| **Trades' worst 1 s p99: in the upgrade; before it** | 217; 20 | 88; 96 |
+| **Waiters resubscribed; limit, s** | 8.4; 1.5 | 10.4; 1.6 |
+| CPU time of a message before the upgrade: the node's; the machines'; their limit, µs | 430; 1,060; 620 | 470; 1,200; 590 |
+| *Phases: 50%; 90%; last, s* | | |
+| Handling the rejections | 8.1; 8.2; 8.3 | 9.9; 10.2; 10.6 |
+| Upgrading 300 members | 3.0; 3.2; 3.2 | 3.8; 4.0; 4.1 |
+| *Machines under steady load: 50%; 90%; last* | | |
+| Busy, % of both cores | 13; 36; 53 | 15; 37; 52 |
+| Taken by the host, % | 1; 13; 18 | 3; 30; 45 |
+| The worker has work, % of the time | 3; 17; 35 | 4; 21; 34 |
+| The log is syncing, % of the time | 13; 35; 48 | 17; 36; 43 |
+| An entry waits for its proposal; for its commit, ms, at the median and the last | 0.4; 2.9 and 0.9; 4.3 | 0.4; 3.4 and 3.6; 7.7 |
+
+The 217 ms are [one stall of a generator's network](#what-failed). The storm's other seconds had a p99 of 19 to 32 ms over all calls. `perf` was not run again.
+
+Other runs of the first build, all of which passed the checker:
+
+| Run | Result |
+|---|---|
+| 10% across markets | A median of 7.0 ms, 267 ms in the upgrade, and a storm of 21 s |
+| 100%, with one node stopped for good during the moves | A median of 36 ms, and 128 ms in the upgrade. Components still moved about 35 times a second. |
+| `lifecycle` at 1,000/s, without and with moves | Medians of 19 and 16 ms; worst p99s of 117 and 173 |
+| The same at 10,000/s | 73 and 79 ms; 1,653 and 275. Almost nothing moved. |
+
+**Not measured:** a machine's loss during the upgrade, `lifecycle` on 0.3, and three alternations of any `settlement` row. One run of the later build without trades across markets had 99.8% of its messages local when the harness's timeout ended it.
+
+## What stands in the way
+
+| Figure | Distance | What limits it |
+|---|---|---|
+| A trade's median | 1.5 to 2 times the limit | Two round trips of these VMs, and 0.4 ms of waiting for the pipeline. |
+| CPU time | 1.7 to 2 times | Nearly every call still has an entry of its own. |
+| The storm | 5 to 6 times | The hub's worker has work for over 90% of the time and runs for 62 to 65%, at 25,000 to 29,000 deliveries a second. Every other machine waits for it. Its profile is flat. |
+| `lifecycle`'s p99 | 2 times the target | Each hub's worker spends about 400 µs on a trade, and shares two cores with its packets. One hub starts 2,150 a second at most. On the noisiest machines, 15,000 offered gave a goodput of 9,416. |
+| Terminating ten contracts after moves | The slowest call took 1.9, 2.0 and 2.8 s, against at most 0.25 with `near` | The markets' workers are saturated although they deliver little. The last two runs already had the grouped probes of `ea6ec305`. The cause was not found. |
+| A move's pause | A median of 77 and 88 ms, and a p99 of 260 and 524, against a target of 50 | Not profiled. On one idle machine, a small component pauses for 3 to 7 ms. |
