@@ -59,3 +59,10 @@ A model that wrote none of the changes read the diff of each existing test, with
 Another model read the diffs of those three restorations and of the later test changes, up to turning automatic placement on. Apart from the unrecorded canary, it found no weaker check.
 `joining_nodes_get_an_even_share_of_the_replicas` expects three replicas on each node instead of two, because each added node now adds a shard.
 `clients/audit_record_lacks_token` selects the suspension's record by its action, because the operator's call now has a record too.
+## With automatic placement as the default
+
+| Test | Change | Reason |
+|---|---|---|
+| `joining_nodes_get_an_even_share_of_the_replicas` | Expects six shards and three replicas on each node, instead of two | Each joining node now adds a shard. |
+| `clients/audit_record_lacks_token` | Selects the action that starts with `suspend` | The operator's call of a method of that name now has a record too. |
+| `state/harness.py`, `upgrade_nodes` | Accepts the refusal of old modules in any node's log, instead of node 1's | It failed once at a load average of 270. The logs were gone, so that `cluster up` had ended node 1 first is an inference from the launcher's code. A follower that had not applied the component's rows would look the same. |

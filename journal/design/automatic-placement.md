@@ -100,3 +100,11 @@ A named deployment must know its shard before it spawns, so it always used `Plac
 
 `drain-shard` runs in the command and not in the kernel. Its only state is the flag in the cluster map, so it is resumable, and the operator sees and accepts the pauses. It gives each source's components to one destination
 while that has room, because a round robin would split every market.
+
+## The default
+
+It was turned on after two independent tests under load: 30,000 mostly requested moves with 180 faults, and 9,700 automatic ones with 102 kills, pauses and partitions. Neither saw a wrong answer.
+They found what it costs: a moved component's ordered timers also depend on its home, and for a while on its former host. That delays a deadline in an outage, and never runs one early.
+
+The first run of all tests with it on failed seven that grow a cluster from one node. The second node got a shard with two replicas, which stopped for good when that node did.
+A shard is now added only once there are as many nodes as replicas.
