@@ -180,5 +180,5 @@ Other runs of the first build, all of which passed the checker:
 | CPU time | 1.7 to 2 times | Nearly every call still has an entry of its own. |
 | The storm | 5 to 6 times | The hub's worker has work for over 90% of the time and runs for 62 to 65%, at 25,000 to 29,000 deliveries a second. Every other machine waits for it. Its profile is flat. |
 | `lifecycle`'s p99 | 2 times the target | Each hub's worker spends about 400 µs on a trade, and shares two cores with its packets. One hub starts 2,150 a second at most. On the noisiest machines, 15,000 offered gave a goodput of 9,416. |
-| Terminating ten contracts after moves | The slowest call took 1.9, 2.0 and 2.8 s, against at most 0.25 with `near` | The markets' workers are saturated although they deliver little. The last two runs already had the grouped probes of `ea6ec305`. The cause was not found. |
+| Terminating ten contracts after moves | The slowest call took 1.9, 2.0 and 2.8 s, against at most 0.25 with `near` | The markets' workers are saturated although they deliver little. The last two runs already had the grouped probes of `ea6ec305`. [A burst of flushes, and then refusals and back-off](../bugs/termination-after-moves.md). |
 | A move's pause | A median of 77 and 88 ms, and a p99 of 260 and 524, against a target of 50 | Not profiled. On one idle machine, a small component pauses for 3 to 7 ms. |

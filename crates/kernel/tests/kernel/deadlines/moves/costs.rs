@@ -76,3 +76,51 @@ fn flush_of_a_moved_component_needs_one_item_for_all_its_watches_in_a_former_hos
     });
     assert_eq!(item_counts[0], item_counts[1]);
 }
+
+/// Returns the items that the cluster sends until each waiter of a market has a contract's proof and rejection.
+/// A waiter has pending calls to the hub and to each contract, which it made in one of `homes`.
+fn count_termination_items(homes: Range<u32>, waiter_count: usize) -> usize {
+    const MARKET_SHARD: u32 = 3;
+    const CONTRACT_COUNT: usize = 10;
+    let mut scenario = Scenario::with_config(8, KernelConfig::default());
+    let hub = scenario.spawn_peer(2);
+    let contracts = [MARKET_SHARD; CONTRACT_COUNT].map(|shard| scenario.spawn_peer(shard));
+    let waiters =
+        Vec::from_iter(homes.cycle().take(waiter_count).map(|home| scenario.spawn_peer(home)));
+    scenario.share_result(contracts[0]);
+    for callee in contracts.iter().chain([&hub]) {
+        scenario.call(callee.admin, SUSPEND, ());
+    }
+    for waiter in &waiters {
+        for callee in contracts.iter().flat_map(|contract| [contract, &hub]) {
+            scenario.submit_call(waiter.root, "call_and_watch", (callee.root, RESULT));
+        }
+        scenario.watch_proof(*waiter, contracts[0]);
+        scenario.client.move_component(waiter.admin, MARKET_SHARD).unwrap();
+    }
+    scenario.client.run_until_idle_for(TREE_IDLE_TIME);
+    let arguments = TerminateArguments { reason: "test".into() };
+    scenario.submit_call(contracts[0].admin, TERMINATE, arguments);
+    let mut item_count = 0;
+    scenario.client.run_until(|cluster| {
+        for (_, _, frame) in &cluster.frames {
+            vatwork_kernel::edit_frame_items(frame, |items| item_count += items.len());
+        }
+        cluster.get_statistics(MARKET_SHARD).notification_count == 2 * waiter_count as u64
+    });
+    item_count
+}
+
+// known issue: Other defects
+// trigger: A component terminates whose hundreds of waiters have moved into one shard, each with dozens of earlier calls pending
+// effect: That shard's other calls [wait or are refused](journal/bugs/termination-after-moves.md), for up to 3 s on 80 machines.
+// avoid: Spawn the waiters in one shard, or pin them.
+#[test]
+#[should_panic(expected = "moved waiters multiply the items of a termination")]
+fn expected_failure_of_termination_whose_waiters_have_moved() {
+    let [unmoved_count, moved_count] = [3..4, 4..9].map(|homes| count_termination_items(homes, 40));
+    assert!(
+        moved_count <= 2 * unmoved_count,
+        "moved waiters multiply the items of a termination: {moved_count} against {unmoved_count}"
+    );
+}
