@@ -32,6 +32,19 @@ my measuring script loaded a second cluster, which `vatwork bench` starts unless
 
 The check of old modules at the first start would have stopped the next release *after* the switch, when refusing helps nobody. It now applies only to stores from before format 4.
 
+## Measurements
+
+`scripts/test-binary-switch` swaps two fields of a stored row and two of the packet header, and switches a cluster to that build under 5,000 messages/s of `chain`. One node is killed
+during the switch, and returns after 10 s. The builds had no LTO and the same Wasmtime, and all nodes shared one machine. The checker and the recount passed in every run.
+
+| Machine | Slowest call with 3 nodes, s | With 9 nodes |
+|---|---|---|
+| Idle | 0.78; 0.40 | 0.85 |
+| Load average 40 to 130 | 5.6; 5.5; 3.8 | 1.11; 0.95 |
+
+In the two slow runs that I examined, shards served again 0.85 s after the first node had stopped. Calls had taken 300 ms even before, and the backlog caused overload refusals.
+Neither large stores nor 80 nodes were measured.
+
 ## Not built
 
 The listening sockets close across the `exec`. The libraries reconnect and resend, but a plain HTTP client sees a refused connection or a 503.

@@ -181,3 +181,12 @@ One unit costs build time: on the loaded machine, the workspace's crates of `vat
 not measured on an idle machine, with real nodes, or in a profile-guided build.
 
 The three changes to the source were dropped. The first two are within the noise of inlining. The third gains about 1% for `chain` only, and changes every guest.
+
+Three real nodes on an idle 32-core machine, in alternation, then gave these peaks in thousands of messages/s. The second build also places components automatically.
+
+| Commit | `call` | `chain` | `hub` |
+|---|---|---|---|
+| `7ad17d7e` | 234; 223; 237 | 77; 88; 79 | 97; 111; 94 |
+| `231792e9` | 227; 223; 206 | 91; 76; 75 | 117; 77; 114 |
+
+`call` may be 5% slower. The others differ by less than their runs do.
