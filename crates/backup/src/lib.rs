@@ -16,5 +16,5 @@ pub use cluster::{Cluster, Progress};
 pub use files::{ArchiveSummary, write_backup};
 pub use recount::{recount_archive, recount_cluster};
 pub use replacement::replace_shards;
-pub use restore::{RestoreSummary, restore_backup};
+pub use restore::{RestoreOptions, RestoreSummary, restore_backup};
 pub use vatwork_kernel::{AuditReport, LossReport};

@@ -9,7 +9,7 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use serde::Serialize;
 use vatwork_client::Error;
@@ -30,17 +30,30 @@ use crate::{
 
 /// Most chunks in transit, each of another shard.
 const TRANSFER_CONCURRENCY: usize = 8;
+/// Keeps a request small even if each token has the largest grant.
+const MAX_TOKENS_PER_REQUEST: usize = 16;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestoreOptions {
+    /// The archive's tokens become valid beside the target's own.
+    pub keeps_tokens: bool,
+}
 
 #[derive(Debug, Serialize)]
 pub struct RestoreSummary {
     /// The high half of the epoch of every name that the restored cluster issues.
     pub generation: u32,
+    pub kept_token_count: usize,
     #[serde(flatten)]
     pub archive: ArchiveSummary,
 }
 
 /// Changes nothing unless the archive is intact and the cluster has never had a component.
-pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<RestoreSummary> {
+pub async fn restore_backup(
+    cluster: Cluster<'_>,
+    path: &Path,
+    options: RestoreOptions,
+) -> Result<RestoreSummary> {
     let mut tokens = ArchivedTokens::default();
     let (archive, file) = verify_archive(path, |shard, chunk| {
         if shard == ShardId::CONTROL {
@@ -48,6 +61,12 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
         }
         Ok(())
     })?;
+    let kept_tokens = if options.keeps_tokens { tokens.list_valid_tokens() } else { Vec::new() };
+    ensure!(
+        !options.keeps_tokens || !kept_tokens.is_empty(),
+        "the backup at path={path:?} holds no tokens, because a release before 0.4 wrote it; \
+         restore it without --keep-tokens, and create new tokens with the old labels and grants"
+    );
     let map = cluster.apply_timeout(ShardId::CONTROL, cluster.operator.get_cluster_map()).await?;
     tokens.check_target(&map)?;
     let (mut reader, header) = ArchiveReader::open(file)?;
@@ -74,6 +93,14 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
     if reader.get_checksum() != archive.id {
         bail!("file={path:?} changed during the restore; restore into a new cluster");
     }
+    // No application may reach a shard before it has its idempotency keys.
+    for batch in kept_tokens.chunks(MAX_TOKENS_PER_REQUEST) {
+        let step = RestoreStep::KeepTokens {
+            tokens: batch.to_vec(),
+            map_version: tokens.get_map_version(),
+        };
+        restore.run_step(ShardId::CONTROL, step).await?;
+    }
     // A shard places spawns as soon as it resumes, so it must know which shards are dedicated.
     let map = cluster.operator.get_committed_cluster_map();
     let check =
@@ -84,7 +111,7 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
     };
     try_join_all(shards.iter().map(resume_shard)).await?;
     restore.run_step(ShardId::CONTROL, RestoreStep::Finish).await?;
-    Ok(RestoreSummary { generation, archive })
+    Ok(RestoreSummary { generation, kept_token_count: kept_tokens.len(), archive })
 }
 
 /// Two restores of one archive know nothing of each other, so only chance can separate them.

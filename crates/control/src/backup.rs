@@ -1,9 +1,9 @@
-//! Selects the control group's rows for a backup. Nodes, placements and tokens belong to one
-//! cluster and are left out.
+//! Selects the control group's rows for a backup. Nodes and placements belong to one cluster and
+//! are left out. Of a token's secret, the rows hold only a hash.
 //!
 //! The rows come from two captures. Names and rollouts refer to components and their upgrades, so
 //! they are captured *before* the shards. A shard refers to modules, so modules, the audit log
-//! and the history of tokens are captured *after* them. The former rows describe the time of the
+//! and the tokens are captured *after* them. The former rows describe the time of the
 //! shards' cut only if the later capture has them unchanged. A rollout's progress may be earlier,
 //! because each upgrade records which rollout requested it. Its
 //! state may not, because nothing else records an abort or a halt.
@@ -21,7 +21,7 @@ use vatwork_types::{
 
 use crate::{
     map_delta::MapChange,
-    schema::{Table, decode_row},
+    schema::{Table, decode_row, is_token_element},
 };
 
 /// What a capture says about the cluster.
@@ -87,6 +87,7 @@ pub fn select_late_rows(rows: &[Row<'_>]) -> WriteSet {
         [Table::AuditRecords, Table::ActionKeys, Table::TokenHistories, Table::ModuleBytes]
             .iter()
             .any(|table| table.contains_key(key))
+            || is_token_element(key)
     })
 }
 

@@ -36,6 +36,10 @@ use vatwork_types::{cluster_map::ClusterMap, format::FormatVersion, state::Overl
 use crate::map_delta::{MapChange, MapDelta};
 
 const SCHEMA_VERSION: u8 = FormatVersion::CURRENT.0;
+const HEADER_KIND: u8 = 0;
+const TOKEN_KIND: u8 = 6;
+const TOKEN_CLIENT_KIND: u8 = 10;
+const TOKEN_EXPIRY_KIND: u8 = 150;
 
 #[derive(Clone, Copy)]
 #[repr(u8)]
@@ -130,24 +134,31 @@ pub fn store_map_delta(state: &mut Overlay, delta: &MapDelta) {
     }
 }
 
+/// Whether `key` is that of a map element which a restore needs to keep the tokens.
+pub fn is_token_element(key: &[u8]) -> bool {
+    let [table, kind, ..] = *key else { return false };
+    let kinds = [HEADER_KIND, TOKEN_KIND, TOKEN_CLIENT_KIND, TOKEN_EXPIRY_KIND];
+    table == Table::MapElements as u8 && kinds.contains(&kind)
+}
+
 /// Identifies the element of the map that `change` sets.
 pub fn encode_element_suffix(change: &MapChange) -> Vec<u8> {
     let (kind, id): (u8, u64) = match change {
-        MapChange::Header { .. } => (0, 0),
+        MapChange::Header { .. } => (HEADER_KIND, 0),
         MapChange::Node(node, _) => (1, node.0.into()),
         MapChange::DownNode(node, _) => (2, node.0.into()),
         MapChange::DrainingNode(node, _) => (3, node.0.into()),
         MapChange::RemovedNode(node, _) => (4, node.0.into()),
         MapChange::Shard(shard, _) => (5, shard.0.into()),
-        MapChange::Token(token, _) => (6, token.0),
+        MapChange::Token(token, _) => (TOKEN_KIND, token.0),
         MapChange::RevokedToken(token, _) => (7, token.0),
         MapChange::Format { .. } => (8, 0),
         MapChange::UpgradedNode(node, _) => (9, node.0.into()),
-        MapChange::TokenClient(token, _) => (10, token.0),
+        MapChange::TokenClient(token, _) => (TOKEN_CLIENT_KIND, token.0),
         MapChange::HistoryNumber(shard, _) => (11, shard.0.into()),
         MapChange::FencedShards(node, _) => (12, node.0.into()),
         MapChange::PendingRecovery(shard, _) => (13, shard.0.into()),
-        MapChange::TokenExpiry(token, _) => (150, token.0),
+        MapChange::TokenExpiry(token, _) => (TOKEN_EXPIRY_KIND, token.0),
         MapChange::AutomaticPlacement(_) => (111, 0),
         MapChange::DrainingShard(shard, _) => (112, shard.0.into()),
         MapChange::ActiveRollout(rollout, _) => (121, rollout.0),

@@ -5,13 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vatwork_types::{
     ClientId, TokenId,
-    backup::Row,
+    backup::{ArchivedToken, Row},
     cluster_map::{ClusterMap, Grant, TokenRecord},
     request::RequestError,
     state::Overlay,
 };
 
-use crate::schema::Table;
+use crate::{
+    map_delta::MapChange,
+    schema::{Table, is_token_element},
+};
 
 #[derive(Serialize, Deserialize)]
 pub struct TokenHistory {
@@ -104,18 +107,43 @@ pub fn store_valid_tokens(state: &mut Overlay, map: &ClusterMap) {
 
 /// The tokens of an archive.
 #[derive(Default)]
-pub struct ArchivedTokens(Vec<TokenHistory>);
+pub struct ArchivedTokens {
+    histories: Vec<TokenHistory>,
+    /// Has only the tokens and the version.
+    map: ClusterMap,
+}
 
 impl ArchivedTokens {
     /// `rows` are the archive's next rows of the control group.
     pub fn add_rows(&mut self, rows: &[Row<'_>]) {
-        let rows = rows.iter().filter(|(key, _)| Table::TokenHistories.contains_key(key));
-        self.0
-            .extend(rows.filter_map(|(_, value)| postcard::from_bytes::<TokenHistory>(value).ok()));
+        for (key, value) in rows {
+            if Table::TokenHistories.contains_key(key) {
+                self.histories.extend(postcard::from_bytes::<TokenHistory>(value));
+            } else if is_token_element(key)
+                && let Ok(change) = postcard::from_bytes::<MapChange>(value)
+            {
+                change.apply_to(&mut self.map);
+            }
+        }
+    }
+
+    /// The tokens that were not revoked. Empty only in an archive of a release before 0.4.
+    pub fn list_valid_tokens(&self) -> Vec<ArchivedToken> {
+        let tokens = self.map.tokens.iter().map(|(&id, record)| ArchivedToken {
+            id,
+            record: record.clone(),
+            client: self.map.get_client_id(id),
+            expiry_time_us: self.map.token_expiry_times.get(&id).copied(),
+        });
+        tokens.collect()
+    }
+
+    pub fn get_map_version(&self) -> u64 {
+        self.map.version
     }
 
     pub fn get_clients(&self) -> BTreeMap<TokenId, ClientId> {
-        self.0.iter().map(|history| (history.token, history.client)).collect()
+        self.histories.iter().map(|history| (history.token, history.client)).collect()
     }
 
     /// Fails if a token of `target` appears to continue an archived one, but would lack its keys.
@@ -123,8 +151,9 @@ impl ArchivedTokens {
         for (&token, record) in &target.tokens {
             let client = target.get_client_id(token);
             let is_archived = client == ClientId::FIRST_OPERATOR
-                || self.0.iter().any(|history| history.client == client);
-            let mut predecessors = self.0.iter().filter(|history| history.resembles(record));
+                || self.histories.iter().any(|history| history.client == client);
+            let mut predecessors =
+                self.histories.iter().filter(|history| history.resembles(record));
             if !is_archived
                 && record.grant.has_sessions()
                 && let Some(predecessor) = predecessors.next()

@@ -8,7 +8,7 @@ use rcgen::{
     Issuer, KeyPair, KeyUsagePurpose, NameConstraints, SignatureAlgorithm,
 };
 use vatwork_api::format_node_tls_name;
-use vatwork_node::{ClusterId, Member};
+use vatwork_node::Member;
 use vatwork_types::NodeId;
 
 /// In a large cluster a node makes hundreds of handshakes, and P-384 takes over ten times the CPU.
@@ -28,9 +28,9 @@ pub(crate) struct Identity {
 }
 
 impl CertificateAuthority {
-    pub(crate) fn generate(cluster_id: ClusterId) -> Result<Self> {
+    pub(crate) fn generate(authority_id: &str) -> Result<Self> {
         let key = KeyPair::generate_for(KEY_ALGORITHM)?;
-        Ok(Self { parameters: build_authority_parameters(cluster_id), key })
+        Ok(Self { parameters: build_authority_parameters(authority_id), key })
     }
 
     /// Returns the key, and a self-signed certificate whose name constraints exclude
@@ -46,9 +46,9 @@ impl CertificateAuthority {
         Ok(Identity { certificate, private_key: self.key.serialize_pem() })
     }
 
-    pub(crate) fn from_private_key(cluster_id: ClusterId, private_key: &str) -> Result<Self> {
+    pub(crate) fn from_private_key(authority_id: &str, private_key: &str) -> Result<Self> {
         let key = KeyPair::from_pem(private_key)?;
-        Ok(Self { parameters: build_authority_parameters(cluster_id), key })
+        Ok(Self { parameters: build_authority_parameters(authority_id), key })
     }
 
     /// The certificate names the node ID, which peers verify; the common server name, which client
@@ -77,9 +77,11 @@ impl CertificateAuthority {
     }
 }
 
-fn build_authority_parameters(cluster_id: ClusterId) -> CertificateParams {
+fn build_authority_parameters(authority_id: &str) -> CertificateParams {
     let mut parameters = CertificateParams::default();
-    parameters.distinguished_name.push(DnType::CommonName, format!("Vatwork cluster {cluster_id}"));
+    parameters
+        .distinguished_name
+        .push(DnType::CommonName, format!("Vatwork cluster {authority_id}"));
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     parameters

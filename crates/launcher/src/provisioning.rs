@@ -4,6 +4,7 @@
 //! cluster.toml   identity and initial membership; written last, so it marks a complete directory
 //! ca.pem         certificates of the trusted authorities, newest first
 //! ca-key.pem     the newest one's private key, needed only to issue certificates
+//! authority-id   the ID in the authorities' names, if they come from another cluster
 //! client.toml    endpoints and the first operator token
 //! last-node-id   the highest ID that was issued to an added node
 //! revoked-N      marks node N as removed: `ca.pem` excludes it, and its directory is ignored
@@ -40,6 +41,7 @@ pub(crate) const CA_KEY_FILE: &str = "ca-key.pem";
 const NODE_CONFIG_FILE: &str = "node.toml";
 pub(crate) const NODE_CERTIFICATE_FILE: &str = "node.pem";
 pub(crate) const NODE_KEY_FILE: &str = "node-key.pem";
+const AUTHORITY_ID_FILE: &str = "authority-id";
 const LAST_NODE_FILE: &str = "last-node-id";
 const NODE_DIRECTORY_PREFIX: &str = "node-";
 pub(crate) const REVOCATION_FILE_PREFIX: &str = "revoked-";
@@ -144,6 +146,32 @@ impl ClusterDirectory {
         Ok(NodeId(nodes.iter().max().map_or(1, |node| node.0 + 1)))
     }
 
+    /// Prepares a new cluster that the clients of the one in `predecessor` trust. Its nodes get new
+    /// IDs, and its `ca.pem` excludes the predecessor's nodes, so their keys give no access to it.
+    pub fn inherit_authority(&self, predecessor: &Self) -> Result<()> {
+        ensure!(!self.is_initialized(), "directory={:?} already holds a cluster", self.0);
+        let cluster = predecessor.load_cluster_file()?;
+        let authority = predecessor.load_authority(&cluster)?;
+        let earlier_nodes = Vec::from_iter((1..predecessor.get_next_node_id()?.0).map(NodeId));
+        let identity = authority.export_identity(&earlier_nodes)?;
+        let authority_id = predecessor.get_authority_id(&cluster)?;
+        write_private_files(&self.0, &[])?;
+        for node in earlier_nodes {
+            replace_file(&self.0, &format!("{REVOCATION_FILE_PREFIX}{node}"), "")?;
+        }
+        replace_file(&self.0, CA_KEY_FILE, &identity.private_key)?;
+        replace_file(&self.0, CA_CERTIFICATE_FILE, &identity.certificate)?;
+        replace_file(&self.0, AUTHORITY_ID_FILE, &format!("{authority_id}\n"))
+    }
+
+    pub(crate) fn get_authority_id(&self, cluster: &ClusterFile) -> Result<String> {
+        let path = self.0.join(AUTHORITY_ID_FILE);
+        match path.try_exists()? {
+            true => Ok(read_text_file(&path)?.trim().to_owned()),
+            false => Ok(cluster.cluster_id.to_string()),
+        }
+    }
+
     /// Creates a new cluster whose initial members are `nodes`.
     pub fn initialize_cluster(
         &self,
@@ -155,19 +183,22 @@ impl ClusterDirectory {
         let operator_token =
             InitialToken { id: token.id.0.to_be_bytes(), secret_hash: token.record.secret_hash };
         let cluster = build_cluster_file(shape, nodes, operator_token)?;
-        let authority = CertificateAuthority::generate(cluster.cluster_id)?.export_identity(&[])?;
+        if !self.0.join(AUTHORITY_ID_FILE).exists() {
+            let authority = CertificateAuthority::generate(&self.get_authority_id(&cluster)?)?
+                .export_identity(&[])?;
+            let files = [
+                (CA_KEY_FILE, &authority.private_key),
+                (CA_CERTIFICATE_FILE, &authority.certificate),
+            ];
+            write_private_files(&self.0, &files)?;
+        }
         let members = interleave_failure_domains(&cluster.nodes).take(MAX_CLIENT_ENDPOINT_COUNT);
         let client_config = ClientConfig {
             endpoints: members.map(|member| member.client_address.to_string()).collect(),
             token: token.text,
-            ca_certificate: authority.certificate.clone(),
+            ca_certificate: self.read_authorities()?,
         };
-        let files = [
-            (CLIENT_FILE, &toml::to_string(&client_config)?),
-            (CA_KEY_FILE, &authority.private_key),
-            (CA_CERTIFICATE_FILE, &authority.certificate),
-        ];
-        write_private_files(&self.0, &files)?;
+        write_private_files(&self.0, &[(CLIENT_FILE, &toml::to_string(&client_config)?)])?;
         let template = self.load_node_template(&cluster)?;
         self.create_node_directories(&template, nodes, |_| None)?;
         for node in nodes {
@@ -269,8 +300,11 @@ impl ClusterDirectory {
 
     pub(crate) fn load_authority(&self, cluster: &ClusterFile) -> Result<CertificateAuthority> {
         let path = self.0.join(CA_KEY_FILE);
-        CertificateAuthority::from_private_key(cluster.cluster_id, &read_text_file(&path)?)
-            .with_context(|| format!("file={path:?} holds no usable private key"))
+        CertificateAuthority::from_private_key(
+            &self.get_authority_id(cluster)?,
+            &read_text_file(&path)?,
+        )
+        .with_context(|| format!("file={path:?} holds no usable private key"))
     }
 
     pub(crate) fn read_authorities(&self) -> Result<String> {

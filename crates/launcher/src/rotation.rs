@@ -23,7 +23,8 @@ impl ClusterDirectory {
     /// Creates an authority that is trusted beside the earlier ones, and issues all later
     /// certificates. It comes first in `ca.pem`.
     pub fn add_authority(&self) -> Result<()> {
-        let authority = CertificateAuthority::generate(self.load_cluster_file()?.cluster_id)?
+        let authority_id = self.get_authority_id(&self.load_cluster_file()?)?;
+        let authority = CertificateAuthority::generate(&authority_id)?
             .export_identity(&self.list_revoked_nodes())?;
         self.set_trusted_authorities(&(authority.certificate + &self.read_authorities()?))?;
         replace_file(self.get_path(), CA_KEY_FILE, &authority.private_key)

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    NodeId, ShardId,
+    ClientId, NodeId, ShardId, TokenId,
+    cluster_map::TokenRecord,
     format::FormatVersion,
     request::RequestError,
     state::{Write, WriteSet},
@@ -100,6 +101,21 @@ pub enum RestoreStep {
     SkipShardIds {
         last_shard: ShardId,
     },
+    /// The control group accepts these tokens too, and raises its map's version above
+    /// `map_version`, which running clients have seen. Shards ignore it.
+    KeepTokens {
+        tokens: Vec<ArchivedToken>,
+        map_version: u64,
+    },
+}
+
+/// A token that was valid at the time of a cut.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ArchivedToken {
+    pub id: TokenId,
+    pub record: TokenRecord,
+    pub client: ClientId,
+    pub expiry_time_us: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

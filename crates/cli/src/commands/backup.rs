@@ -7,8 +7,8 @@ use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use vatwork_backup::{
-    ArchiveSummary, AuditReport, Cluster, LossReport, Progress, recount_archive, recount_cluster,
-    replace_shards, restore_backup, write_backup,
+    ArchiveSummary, AuditReport, Cluster, LossReport, Progress, RestoreOptions, recount_archive,
+    recount_cluster, replace_shards, restore_backup, write_backup,
 };
 use vatwork_types::ShardId;
 
@@ -36,7 +36,16 @@ pub struct BackupArguments {
 }
 
 #[derive(clap::Args)]
-pub struct ArchiveArguments {
+pub struct RestoreArguments {
+    /// Also accept the tokens that were valid at the time of the backup
+    #[arg(long)]
+    keep_tokens: bool,
+    #[command(flatten)]
+    archive: ArchiveArguments,
+}
+
+#[derive(clap::Args)]
+struct ArchiveArguments {
     /// The backup file
     file: PathBuf,
     #[command(flatten)]
@@ -126,9 +135,11 @@ pub fn run_backup(BackupArguments { rate, archive }: BackupArguments) -> Result<
     output.print_summary(&summary, text)
 }
 
-pub fn run_restore(ArchiveArguments { file, output, connection }: ArchiveArguments) -> Result<()> {
+pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
+    let ArchiveArguments { file, output, connection } = arguments.archive;
+    let options = RestoreOptions { keeps_tokens: arguments.keep_tokens };
     let summary = run_transfer(&connection, DEFAULT_READ_MIB_PER_S, async |cluster| {
-        restore_backup(cluster, &file).await
+        restore_backup(cluster, &file, options).await
     })?;
     let archive = describe_archive(&summary.archive);
     let text = format!("Restored {archive} in generation {}", summary.generation);

@@ -88,7 +88,7 @@ pub enum Command {
     /// Save a consistent copy of a running cluster to a file
     Backup(backup::BackupArguments),
     /// Load a backup into a new cluster of any size
-    Restore(backup::ArchiveArguments),
+    Restore(backup::RestoreArguments),
     /// Recompute every reference count of a cluster or a backup, and find leaked cycles
     Recount(backup::RecountArguments),
     /// Start, stop, inspect and change a cluster

@@ -296,7 +296,7 @@ async fn backup_restarts_and_restore_resumes_after_every_node_crashes() {
     tokio::select! {
         biased;
         () = interruption.notified() => crash_all_nodes(&target),
-        result = restore_backup(Cluster { operator, report_progress, ..cluster }, Path::new(&path)) => {
+        result = restore_backup(Cluster { operator, report_progress, ..cluster }, Path::new(&path), Default::default()) => {
             panic!("the restore was not interrupted: {result:?}");
         }
     }

@@ -14,10 +14,15 @@ use vatwork_types::{
     rollout::Rollout,
 };
 
-use super::{Controller, RequestContext, registry::parse_chunk_key};
+use super::{Controller, GROWTH_VERSION_STEP, RequestContext, registry::parse_chunk_key};
 use crate::{
     backup::is_copied_row, map_delta::MapChange, schema::Table, token_history::TokenHistory,
 };
+
+/// Exceeds the versions that the original cluster can have issued after its backup, even if it grew.
+const RESTORE_VERSION_STEP: u64 = 2 * GROWTH_VERSION_STEP;
+/// Leaves room for later versions, whatever a request holds.
+const MAX_ARCHIVED_MAP_VERSION: u64 = 1 << 62;
 
 impl Controller {
     pub fn run_restore_step(
@@ -80,8 +85,16 @@ impl Controller {
             RestoreStep::SkipShardIds { last_shard } if !progress.is_finished => {
                 self.reserve_shard_ids(last_shard)
             }
+            RestoreStep::KeepTokens { tokens, map_version } if !progress.is_finished => {
+                let context = RequestContext { now, reply_to, principal };
+                tokens.into_iter().try_for_each(|token| self.keep_token(context, token))?;
+                // Clients ignore a topology whose version is lower than one that they have seen.
+                let version = map_version.min(MAX_ARCHIVED_MAP_VERSION) + RESTORE_VERSION_STEP;
+                (self.map.version, self.is_map_dirty) = (self.map.version.max(version), true);
+            }
             RestoreStep::CheckReplacement
             | RestoreStep::BeginReplacement
+            | RestoreStep::KeepTokens { .. }
             | RestoreStep::SkipShardIds { .. }
             | RestoreStep::Load { .. }
             | RestoreStep::Finish => {}

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use vatwork_types::{
     ClientId, TokenId,
     abi::limits::MAX_IDENTIFIER_BYTES,
+    backup::ArchivedToken,
     cluster_map::{Grant, ReleaseScope, TokenRecord},
     control::ClientChoice,
     request::RequestError,
@@ -64,6 +65,32 @@ impl Controller {
             return Ok(());
         };
         Err(RequestError::Conflict { message })
+    }
+
+    /// Accepts a token of the archive that is being restored, unless this cluster has or had it.
+    pub(super) fn keep_token(
+        &mut self,
+        context: RequestContext,
+        ArchivedToken { id, record, client, expiry_time_us }: ArchivedToken,
+    ) -> Result<(), RequestError> {
+        check_token_record(&record)?;
+        let description = describe_token(&record.label, &record.grant);
+        let is_archived = TokenHistory::load_row(&self.state, id)
+            .is_some_and(|history| history.description == description);
+        if !is_archived {
+            let message = format!("token={id} with {description} is not in the restored backup");
+            return Err(RequestError::Invalid { message });
+        }
+        if self.map.tokens.contains_key(&id) || self.map.revoked_tokens.contains(&id) {
+            return Ok(());
+        }
+        self.record_map_change(context, format!("keep token={id} {description}"));
+        self.map.tokens.insert(id, record);
+        if client != ClientId(id.0) {
+            self.map.token_clients.insert(id, client);
+        }
+        self.map.token_expiry_times.extend(expiry_time_us.map(|time_us| (id, time_us)));
+        Ok(())
     }
 
     pub(super) fn revoke_token(

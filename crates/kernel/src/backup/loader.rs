@@ -107,6 +107,7 @@ impl ShardLoader {
             | RestoreStep::BeginReplacement
             | RestoreStep::Load { .. }
             | RestoreStep::Finish
+            | RestoreStep::KeepTokens { .. }
             | RestoreStep::SkipShardIds { .. } => {}
         }
         // This also replaces the row that the backup of a restored cluster holds.

@@ -19,7 +19,7 @@ pub struct Arguments {
     #[arg(long, value_name = "DIRECTORY")]
     output_dir: PathBuf,
     /// Add the hosts to the cluster that is already in the output directory
-    #[arg(long, conflicts_with_all = ["shards", "replicas"])]
+    #[arg(long, conflicts_with_all = ["shards", "replicas", "successor_of"])]
     add: bool,
     /// Port for gRPC and HTTP
     #[arg(long, value_name = "PORT", default_value = "7400")]
@@ -44,10 +44,24 @@ pub(super) struct ShapeArguments {
     /// Replicas per shard of a new cluster, once it has that many nodes, at most 5 [default: 3]
     #[arg(long, value_name = "COUNT")]
     pub replicas: Option<u32>,
+    /// The directory of an earlier cluster, with its ca-key.pem. That cluster's clients then trust
+    /// the new one, and the new one refuses its nodes
+    #[arg(long, value_name = "DIRECTORY")]
+    successor_of: Option<PathBuf>,
+}
+
+impl ShapeArguments {
+    /// Precedes the creation of a cluster in `directory`.
+    pub fn inherit_authority(&self, directory: &ClusterDirectory) -> Result<()> {
+        let Some(path) = &self.successor_of else { return Ok(()) };
+        (directory.inherit_authority(&ClusterDirectory::new(path)))
+            .with_context(|| format!("cannot use --successor-of={path:?}"))
+    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let directory = ClusterDirectory::new(&arguments.output_dir);
+    arguments.shape.inherit_authority(&directory)?;
     let node_ids = (directory.get_next_node_id()?.0..).map(NodeId);
     let nodes = std::iter::zip(&arguments.hosts, node_ids)
         .map(|(host, id)| {
@@ -63,7 +77,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         };
         directory.initialize_cluster(shape, &nodes)?;
     }
-    print_result(&directory, &nodes, &arguments.output)
+    print_result(&directory, &nodes, !arguments.add, &arguments.output)
 }
 
 fn specify_node(arguments: &Arguments, id: NodeId, text: &str) -> Result<NodeSpecification> {
@@ -92,10 +106,10 @@ fn join_address(host: &str, port: NonZeroU16) -> Result<Address> {
 fn print_result(
     directory: &ClusterDirectory,
     nodes: &[NodeSpecification],
+    is_new_cluster: bool,
     output: &OutputOptions,
 ) -> Result<()> {
     let client_config = directory.get_client_config_path().display().to_string();
-    let is_new_cluster = nodes.iter().any(|node| node.member.id.0 == 1);
     let added_count = nodes.len();
     let rows = nodes.iter().map(|NodeSpecification { member, .. }| {
         let path = directory.get_node_directory(member.id).display().to_string();

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use serde_json::json;
-use vatwork_launcher::{AdmissionRequired, ClusterOptions, LocalCluster};
+use vatwork_launcher::{AdmissionRequired, ClusterDirectory, ClusterOptions, LocalCluster};
 
 use super::{grow::grow_cluster, init::ShapeArguments};
 use crate::{connection::ConnectionOptions, output::OutputOptions};
@@ -33,6 +33,9 @@ const GROWTH_TIMEOUT_S: u64 = 60;
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let binary = std::env::current_exe()?;
     let is_new = LocalCluster::open(&binary, &arguments.data_dir).is_err();
+    if is_new {
+        arguments.shape.inherit_authority(&ClusterDirectory::new(&arguments.data_dir))?;
+    }
     let node_count = arguments.nodes.unwrap_or(if is_new { DEFAULT_NODE_COUNT } else { 1 });
     let cluster = LocalCluster::create(ClusterOptions {
         shard_count: arguments.shape.shards,
