@@ -31,6 +31,7 @@ mod module_hash;
 mod name;
 mod rejection;
 pub mod services;
+mod stream_name;
 mod syscall;
 mod value;
 
@@ -40,6 +41,7 @@ pub use manifest::*;
 pub use module_hash::*;
 pub use name::*;
 pub use rejection::*;
+pub use stream_name::*;
 pub use syscall::*;
 pub use value::*;
 

@@ -16,3 +16,10 @@ pub const MAX_CAUSE_COUNT: usize = 8;
 pub const MAX_TEXT_BYTES: usize = 4096;
 /// Largest Wasm module.
 pub const MAX_MODULE_BYTES: usize = 8 << 20;
+/// Largest body of an event in a stream.
+pub const MAX_EVENT_BYTES: usize = 64 << 10;
+/// Longest name of a stream.
+pub const MAX_STREAM_NAME_BYTES: usize = 64;
+/// Most streams in use in one shard: those that the modules with one name have created, and all.
+pub const MAX_MODULE_STREAM_COUNT: usize = 64;
+pub const MAX_SHARD_STREAM_COUNT: usize = 1024;

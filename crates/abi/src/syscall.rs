@@ -137,6 +137,11 @@ pub enum Syscall {
         handler: String,
         context: Record,
     },
+    /// Appends `event`, which must have no slots, to the stream with the name `stream`.
+    AppendEvent {
+        stream: String,
+        event: Record,
+    },
 }
 
 /// Where the result of a [`Syscall::Send`] goes.

@@ -244,6 +244,10 @@ impl Generator<'_> {
                 level: LogLevel::Info,
                 message: "\u{20ac}".repeat(8 * self.choices.choose_index(200)),
             },
+            16 if self.choices.choose_index(2) == 1 => Syscall::AppendEvent {
+                stream: self.choose_identifier(&["events"]),
+                event: self.create_record(),
+            },
             _ => self.create_state_syscall()?,
         })
     }

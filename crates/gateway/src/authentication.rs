@@ -108,6 +108,7 @@ impl Caller {
             Grant::Backup => matches!(
                 body,
                 RequestBody::Backup(_, BackupRequest::Cut(..) | BackupRequest::ResumedCut(..))
+                    | RequestBody::Shard(_, ShardRequest::ConfirmStreamBackup(_))
                     | RequestBody::Control(
                         ControlRequest::RecordAction { .. } | ControlRequest::RecordActions(_)
                     )

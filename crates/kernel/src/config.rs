@@ -38,6 +38,9 @@ pub struct KernelConfig {
     pub exit_retention: Duration,
     /// Beyond this many exit records, a shard collects the oldest before their retention ends.
     pub max_exit_record_count: u64,
+    /// How long the shard keeps the events of streams, and how many bytes of them.
+    pub stream_retention: Duration,
+    pub stream_retention_bytes: u64,
     /// A watch with a large outcome fails while its session's large results exceed this.
     pub session_quota_bytes: u64,
     /// A client's commands are refused while its sessions in the shard store more than this, or
@@ -91,6 +94,8 @@ impl Default for KernelConfig {
             max_descendant_count: 65_536,
             exit_retention: Duration::from_secs(3600),
             max_exit_record_count: 10_000,
+            stream_retention: Duration::from_secs(7 * 24 * 3600),
+            stream_retention_bytes: 1 << 30,
             session_quota_bytes: 256 << 20,
             client_quota_bytes: u64::MAX,
             max_client_session_count: 65_536,

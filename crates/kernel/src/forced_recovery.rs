@@ -132,7 +132,8 @@ impl Kernel {
             let header = self.store.get_header_mut();
             header.forced_recovery_count = self.config.forced_recovery_count;
             header.epoch = recovery.known_epoch.max(fence).into();
-            if header.origin == ShardOrigin::UnverifiedReplacement {
+            let is_replacement = header.origin == ShardOrigin::UnverifiedReplacement;
+            if is_replacement {
                 header.origin = ShardOrigin::Replacement;
                 // A replacement stores its dead letters without a kernel.
                 let letter_count = self.store.get_usage(HolderId::KERNEL).dead_letter_count;
@@ -141,6 +142,9 @@ impl Kernel {
             self.raise_fence(self.shard, fence);
             self.forced_recovery = None;
             self.start_generation(nonce);
+            if is_replacement {
+                self.record_stream_gap();
+            }
         } else if recovery.get_deadline().is_some_and(|deadline| deadline <= now) {
             recovery.query_time = now + self.config.retransmit_timeout;
             for peer in peers {

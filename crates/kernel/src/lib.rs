@@ -20,6 +20,7 @@
 //! | `trees` | The ancestry, limits and termination of spawn trees. |
 //! | `session` | Durable client sessions. |
 //! | `keys` | The idempotency keys that each component has received. |
+//! | `streams` | The events that components append for consumers outside the cluster. |
 //! | `inspect`, `audit` | Read-only reports. |
 //! | `backup` | Checking a consistent cut, and loading one. |
 //! | `forced_recovery`, `replacement` | Continuing after a shard has lost its majority, or its state. |
@@ -47,6 +48,7 @@ mod replacement;
 mod scheduler;
 mod session;
 mod storage;
+mod streams;
 mod time;
 mod transaction;
 mod trees;
@@ -63,3 +65,4 @@ pub use lifecycle::module_rows::{
 pub use lifecycle::obsolete::list_obsolete_components;
 pub use replacement::{LossReport, ReplacementPlan, plan_replacements};
 pub use storage::{CacheUsage, conversions::SHARD_FORMAT};
+pub use streams::{parse_stream_end, read_stream_end};

@@ -110,6 +110,9 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
     host_config.kernel.node_cache_bytes = usize::from(config.row_cache_mib.get()) << 20;
     host_config.kernel.exit_retention =
         std::time::Duration::from_secs(config.exit_retention_s.into());
+    host_config.kernel.stream_retention =
+        std::time::Duration::from_secs(config.stream_retention_s.get().into());
+    host_config.kernel.stream_retention_bytes = u64::from(config.stream_retention_mib.get()) << 20;
     host_config.kernel.max_descendant_count = config.max_descendant_count.get().into();
     host_config.kernel.storage_quota_bytes = u64::from(config.storage_quota_mib.get()) << 20;
     host_config.kernel.client_quota_bytes = u64::from(config.client_quota_mib.get()) << 20;

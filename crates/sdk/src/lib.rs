@@ -45,6 +45,7 @@ mod retry;
 mod runtime;
 mod schema;
 mod services;
+mod stream;
 mod unknown_fields;
 
 pub use collections::KeyWriter;
@@ -87,6 +88,7 @@ pub mod prelude {
         rejection::{ComponentName, Outcome, Reason, ReasonChain, Rejection, UpgradeMarker},
         reply::{Reply, defer_result},
         services::{AdminRef, Placement, SpawnOptions, Spawned, SpawnerRef},
+        stream::Stream,
         unknown_fields::UnknownFields,
         warn,
     };

@@ -84,7 +84,7 @@ impl TestCluster {
     #[track_caller]
     fn run_query(&mut self, mut shard: ShardId, query: Query) -> Report {
         for redirect_count in 0.. {
-            match self.send_query(shard, query.clone()) {
+            match self.send_read(shard, ShardRequest::Inspect(query.clone())) {
                 Some(Response::Report(report)) => return *report,
                 Some(Response::Refused(RequestError::Moved { shard: host })) => shard = host,
                 response => report_unexpected_response(response),
@@ -97,9 +97,9 @@ impl TestCluster {
     }
 
     #[track_caller]
-    fn send_query(&mut self, shard: ShardId, query: Query) -> Option<Response> {
+    pub(crate) fn send_read(&mut self, shard: ShardId, request: ShardRequest) -> Option<Response> {
         let (now, index) = (self.get_now(), get_index(shard));
-        let request_id = self.send_request(index, ShardRequest::Inspect(query));
+        let request_id = self.send_request(index, request);
         self.shards[index].kernel.serve_sessionless_requests();
         self.shards[index].seal_batch(now);
         self.commit_batches(index);

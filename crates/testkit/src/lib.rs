@@ -30,6 +30,7 @@ mod lifecycle;
 mod modules;
 mod session;
 mod shard;
+mod streams;
 mod trace;
 
 pub use backup::Backup;
@@ -40,7 +41,7 @@ pub use injection::{InjectionPoint, for_each_step};
 pub use modules::read_module;
 pub use trace::DeliveryTrace;
 pub use vatwork_kernel::{AuditReport, KernelConfig};
-pub use vatwork_types::{inspect, state_machine::Batch};
+pub use vatwork_types::{inspect, state_machine::Batch, streams::StreamEvent};
 
 /// Runs the example in the manual.
 #[cfg(doctest)]

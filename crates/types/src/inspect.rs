@@ -355,6 +355,11 @@ pub struct ShardStatistics {
     pub move_count: u64,
     #[serde(default)]
     pub aborted_move_count: u64,
+    /// The events that the shard's partition has received, and their stored size.
+    #[serde(default)]
+    pub stream_event_count: u64,
+    #[serde(default)]
+    pub stream_appended_bytes: u64,
 
     pub queued_event_count: u64,
     pub outbox_row_count: u64,
@@ -365,6 +370,8 @@ pub struct ShardStatistics {
     /// The share of the last few seconds in which the shard was busy.
     #[serde(default)]
     pub load_percent: u8,
+    #[serde(default)]
+    pub stream_retained_bytes: u64,
 }
 
 impl ShardStatistics {

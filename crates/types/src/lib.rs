@@ -26,6 +26,7 @@ pub mod state;
 pub mod state_machine;
 pub mod status;
 pub mod storage_status;
+pub mod streams;
 mod time;
 pub mod token_debts;
 

@@ -14,6 +14,7 @@ use crate::{
     keys::KeyInheritance,
     overload::{Cause, Overload},
     session::{Capability, OpenOptions, RequestOptions, SessionOperation},
+    streams::{StreamError, StreamPage, StreamPosition, StreamRead},
 };
 
 /// The authenticated caller, set by the node that accepted the connection.
@@ -102,6 +103,11 @@ pub enum ShardRequest {
     GetGeneration(ComponentId),
     /// Operators only. Returns `Done`.
     InheritKeys(Box<KeyInheritance>),
+    /// Returns `Stream`. A token that grants the stream acts as an operator in this request.
+    ReadStream(Box<StreamRead>),
+    /// Operators only. A backup durably holds the shard's events up to this position. Returns `Done`,
+    /// or `Conflict` if the shard's history does not have the position.
+    ConfirmStreamBackup(StreamPosition),
 }
 
 impl ShardRequest {
@@ -110,7 +116,11 @@ impl ShardRequest {
         match self {
             Self::Inspect(query) => query.get_component(),
             Self::GetGeneration(component) => Some(*component),
-            Self::OpenSession { .. } | Self::Session { .. } | Self::InheritKeys(_) => None,
+            Self::OpenSession { .. }
+            | Self::Session { .. }
+            | Self::InheritKeys(_)
+            | Self::ReadStream(_)
+            | Self::ConfirmStreamBackup(_) => None,
         }
     }
 
@@ -120,7 +130,8 @@ impl ShardRequest {
             Self::OpenSession { key, .. } => key.len(),
             Self::Session { operation, .. } => operation.get_payload_size(),
             Self::InheritKeys(inheritance) => size_of_val(&inheritance.page.keys[..]),
-            Self::Inspect(_) | Self::GetGeneration(_) => 0,
+            Self::ReadStream(read) => read.stream.len(),
+            Self::Inspect(_) | Self::GetGeneration(_) | Self::ConfirmStreamBackup(_) => 0,
         }
     }
 }
@@ -162,6 +173,7 @@ pub enum Response {
         /// `None` from a node of release 0.3, where it is the shard in the component's ID.
         host: Option<ShardId>,
     },
+    Stream(Box<Result<StreamPage, StreamError>>),
 }
 
 /// Why a request was not performed.

@@ -90,6 +90,12 @@ impl From<ClientRequest> for Body {
                     Self::InheritKeys(encode_postcard(&(ShardId(shard), inheritance)))
                 }
                 ShardRequest::GetGeneration(component) => Self::GetGeneration(component.into()),
+                ShardRequest::ReadStream(read) => {
+                    Self::ReadPartition(encode_postcard(&(ShardId(shard), read)))
+                }
+                ShardRequest::ConfirmStreamBackup(position) => {
+                    Self::ConfirmStreamBackup(encode_postcard(&(ShardId(shard), position)))
+                }
             },
             ClientRequest::Routed(RequestBody::Backup(shard, request)) => {
                 Self::Backup(encode_postcard(&(shard, request)))
@@ -171,6 +177,14 @@ pub(super) fn decode_request(body: Body, addressed_shard: ShardId) -> Result<Cli
         Body::InheritKeys(bytes) => {
             let (shard, inheritance) = decode_postcard(&bytes, "Request.inherit_keys")?;
             RequestBody::Shard(shard, ShardRequest::InheritKeys(inheritance))
+        }
+        Body::ReadPartition(bytes) => {
+            let (shard, read) = decode_postcard(&bytes, "Request.read_partition")?;
+            RequestBody::Shard(shard, ShardRequest::ReadStream(read))
+        }
+        Body::ConfirmStreamBackup(bytes) => {
+            let (shard, position) = decode_postcard(&bytes, "Request.confirm_stream_backup")?;
+            RequestBody::Shard(shard, ShardRequest::ConfirmStreamBackup(position))
         }
         Body::Backup(bytes) => {
             let (shard, request) = decode_postcard(&bytes, "Request.backup")?;

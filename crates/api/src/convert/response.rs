@@ -96,6 +96,7 @@ impl From<Response> for Body {
                 response => Self::ControlJson(encode_json(&response)),
             },
             Response::Backup(response) => Self::Backup(encode_postcard(&response)),
+            Response::Stream(result) => Self::PartitionPage(encode_postcard(&result)),
             Response::Refused(error) => {
                 // A `conflict` with `outcome_unknown` means `ShardLost`.
                 let is_key_ambiguous =
@@ -135,6 +136,9 @@ fn decode_response(body: Body, host: Option<ShardId>) -> Result<Response> {
         Body::Module(wasm) => Response::Control(Box::new(ControlResponse::Module(wasm))),
         Body::ControlJson(text) => Response::Control(decode_json(&text, "Response.control_json")?),
         Body::Backup(bytes) => Response::Backup(decode_postcard(&bytes, "Response.backup")?),
+        Body::PartitionPage(bytes) => {
+            Response::Stream(decode_postcard(&bytes, "Response.partition_page")?)
+        }
         Body::Refused(_) if let Some(shard) = host => {
             Response::Refused(RequestError::Moved { shard })
         }

@@ -12,6 +12,7 @@ mod reachability;
 mod recount;
 mod reference_trees;
 mod scratch;
+mod streams;
 #[cfg(test)]
 mod tests;
 mod transit;
@@ -146,6 +147,7 @@ fn build_graph<'m>(
     for shard in readers.keys() {
         ShardAuditor::new(*shard, readers, &mut graph, mismatches).recount_tables();
         exits::check_exit_records(*shard, readers[shard], mismatches);
+        streams::check_retained_bytes(*shard, readers[shard], mismatches);
         modules::check_module_uses(*shard, readers[shard], mismatches);
         trees::check_tree_usage(*shard, readers[shard], mismatches);
     }

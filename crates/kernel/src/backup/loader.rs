@@ -18,6 +18,7 @@ use crate::{
         rows::ShardHeader,
         schema::{ComponentKey, EpochFenceKey, ExitBitsKey, HeaderKey, RestoreKey, SCHEMA_VERSION},
     },
+    streams::confirm_restored_events,
 };
 
 pub struct ShardLoader {
@@ -100,6 +101,7 @@ impl ShardLoader {
             RestoreStep::Finish if !progress.is_finished => {
                 if !progress.is_replacement() {
                     self.set_generation(progress.generation);
+                    confirm_restored_events(&mut self.state);
                 }
                 progress.is_finished = true;
             }

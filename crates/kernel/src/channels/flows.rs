@@ -56,6 +56,8 @@ pub enum Destination {
     /// Rejections for an upgrade or a termination, whoever created the promises.
     Rejections,
     Decrements,
+    /// The events of a component that has moved, for its home.
+    Streams,
 }
 
 impl Flow {
@@ -120,6 +122,7 @@ fn get_item_bytes(item: &Item) -> u64 {
             Item::Rejections(page) => ITEM_BYTES + size_of_val(&page.promises[..]) as u64,
             Item::Settle(_, outcome) => get_result_bytes(outcome),
             Item::Chunk(_) => ITEM_BYTES + item.get_chunk_bytes() as u64,
+            Item::StreamEvent(_, event) => ITEM_BYTES + event.body.len() as u64,
             _ => item.get_message().map_or(ITEM_BYTES, get_message_bytes),
         }
 }
@@ -155,6 +158,11 @@ impl Kernel {
                 destination: Destination::Rejections,
             },
             Item::Decrement(_) => Flow { sender, peer, destination: Destination::Decrements },
+            Item::StreamEvent(_, event) => Flow {
+                sender: self.get_holder_id(event.component),
+                peer,
+                destination: Destination::Streams,
+            },
             // These are small, and their number is proportional to work that is scheduled.
             _ => return self.append_item(peer, &item, None),
         };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Outcome, Value};
-use vatwork_types::{ComponentId, ShardId};
+use vatwork_types::{ComponentId, ShardId, streams::StreamEvent};
 
 use super::{
     credit::{QueueSize, Sink},
@@ -101,6 +101,8 @@ pub enum Item {
     Image(Box<crate::moves::image::Page>),
     OneWayFailure(Box<crate::delivery::one_way_results::OneWayFailure>),
     ProbeGroup(Box<crate::ordering::probe_groups::ProbeGroup>),
+    /// An event for the [stream](crate::streams) with this name, from a component whose home is the receiver.
+    StreamEvent(String, Box<StreamEvent>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -158,6 +158,7 @@ impl Kernel {
             }
             Item::Image(page) => self.import_page(peer, *page),
             Item::OneWayFailure(failure) => self.record_one_way_failure(failure),
+            Item::StreamEvent(stream, event) => self.append_event(stream, "", *event),
             Item::Chunk(chunk) => self.receive_chunk(peer, chunk),
             Item::ReleaseBody(body) => self.receive_body_release(peer, body),
             Item::Decider(holder) => *decider = holder,

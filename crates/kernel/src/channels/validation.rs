@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 
-use vatwork_abi::{NameKind, Outcome, Reason, limits::MAX_CAUSE_COUNT};
+use vatwork_abi::{NameKind, Outcome, Reason, Value, limits::MAX_CAUSE_COUNT};
 use vatwork_types::{ComponentId, ShardId};
 
 use crate::{
@@ -24,6 +24,7 @@ use crate::{
         rows::{Event, Referent, Status},
         schema::{ChargeKey, ComponentKey, EntryKey, LostComponentKey, PromiseKey, ResidenceKey},
     },
+    streams::check_event,
     transaction::{check_limit, check_method_name, check_name_kind, check_value_size},
 };
 
@@ -117,6 +118,10 @@ impl Kernel {
             | Item::Backlog(_)
             | Item::Confirmation(..) => Ok(()),
             Item::Image(page) => self.validate_page(peer, page),
+            Item::StreamEvent(stream, event) => {
+                self.validate_shard(event.component.shard)?;
+                check_event(stream, &Value { body: event.body.to_vec(), slots: Vec::new() })
+            }
             Item::ProbeGroup(group) => self.validate_shard(group.get_destination()),
             Item::WatchProbe(probe) => self.validate_shard(probe.get_destination()),
             Item::Location(promise, _) | Item::Probe(promise, _) => {

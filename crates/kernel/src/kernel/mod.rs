@@ -43,6 +43,7 @@ use crate::{
             OrderingSwitchKey, RegistrationKey, SCHEMA_VERSION,
         },
     },
+    streams::Streams,
     time::{alarms::Alarms, service_clock::ServiceClock},
     trees::Trees,
 };
@@ -75,6 +76,7 @@ pub struct Kernel {
     pub(crate) scheduler: Scheduler,
     pub(crate) sessions: Sessions,
     pub(crate) settlements: Settlements,
+    pub(crate) streams: Streams,
     pub(crate) sweeper: Sweeper,
     pub(crate) trees: Trees,
     pub(crate) garbage: GarbageQueue,
@@ -154,6 +156,7 @@ impl Kernel {
             scheduler: Scheduler::default(),
             sessions: Sessions::default(),
             settlements: Settlements::default(),
+            streams: Streams::default(),
             sweeper: Sweeper::default(),
             trees: Trees::default(),
             statistics: ShardStatistics::default(),
@@ -189,6 +192,7 @@ impl Kernel {
         self.update_alarm_task();
         self.load_sweeps();
         self.load_exit_records();
+        self.load_streams();
         self.wake_garbage_task();
         self.load_terminated_trees();
         self.load_module_uses();
@@ -272,6 +276,7 @@ impl Kernel {
             pending_sweep_count: self.sweeper.get_job_count() + self.garbage.len(),
             storage_quota_bytes: self.get_shard_quota(),
             load_percent: self.get_sustained_load_percent(),
+            stream_retained_bytes: self.streams.get_retained_bytes(),
             ..self.statistics.clone()
         }
     }

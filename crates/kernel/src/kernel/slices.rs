@@ -122,6 +122,7 @@ impl LeaderStateMachine for Kernel {
             return None;
         }
         self.emit_frames();
+        self.store_open_chunks();
         self.add_service_time_to_batch();
         let number = self.batch_number;
         self.batch_number += 1;

@@ -66,6 +66,7 @@ impl Kernel {
             TaskKind::RestoreHookScan => self.run_restore_hook_step(),
             TaskKind::SessionReview => self.run_session_review_step(),
             TaskKind::Settlements => self.run_settlement_step(task.owner),
+            TaskKind::StreamRetention => self.run_stream_retention_step(),
             TaskKind::Sweep => self.run_sweep_step(task),
             TaskKind::TreeScan => self.run_tree_scan_step(),
         }

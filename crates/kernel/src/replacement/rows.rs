@@ -29,6 +29,7 @@ use crate::{
     promises::value_cycles::CycleSearch,
     references::{bodies::StoredBody, is_counted, residence::Residence},
     storage::{Key, MAX_PAGE_BYTES, decode, encode, rows::*, schema::*},
+    streams::STREAM_TABLES,
 };
 
 /// The holdings of one identity.
@@ -310,8 +311,8 @@ impl Replacements {
         }
     }
 
-    /// The dead letters come first, under unused keys. One chunk then deletes every other row but the
-    /// sessions', and counts them. So after any prefix of the chunks, another attempt finds each message once.
+    /// The dead letters come first, under unused keys. One chunk then deletes every other row but those
+    /// of sessions and streams, and counts them. So after any prefix of the chunks, another attempt finds each message once.
     pub fn take_chunks(
         &mut self,
         shard: ShardId,
@@ -391,7 +392,7 @@ impl Replacements {
     }
 }
 
-/// Keeps only the kernel's dead letters with `sequences`, the session tables, the epoch, and the count by which the kernel
+/// Keeps only the kernel's dead letters with `sequences`, the tables of sessions and streams, the epoch, and the count by which the kernel
 /// knows that it must compare its channels.
 fn create_deletion_chunk(stale_header: ShardHeader, sequences: Range<u64>) -> WriteSet {
     let (settlements, garbage, admin_records) = Default::default();
@@ -408,7 +409,8 @@ fn create_deletion_chunk(stale_header: ShardHeader, sequences: Range<u64>) -> Wr
     chunk.push(Write::DeleteRange { start: &[], end: &encode_key(sequences.start) });
     let mut start = encode_key(sequences.end);
     const { assert!(DeadLetterKey::TAG < SESSION_TABLES[0]) };
-    for tag in SESSION_TABLES {
+    const { assert!(DeadLetterKey::TAG < STREAM_TABLES[0]) };
+    for tag in BTreeSet::from_iter(SESSION_TABLES.into_iter().chain(STREAM_TABLES)) {
         chunk.push(Write::DeleteRange { start: &start, end: &[tag] });
         start = vec![tag + 1];
     }

@@ -57,6 +57,7 @@ pub enum TaskKind {
     SenderQueries,
     SessionReview,
     Settlements,
+    StreamRetention,
     Sweep,
     /// Reports the resolvers that format version 3 stored.
     SwitchScan,

@@ -141,6 +141,16 @@ impl Kernel {
             ShardRequest::InheritKeys(inheritance) => require_operator(principal, "copying keys")
                 .and_then(|()| self.inherit_keys(*inheritance))
                 .map(|()| Some(Response::Done)),
+            ShardRequest::ReadStream(read) => {
+                require_operator(principal, "reading a stream without its grant")
+                    .and_then(|()| self.read_stream(&read))
+                    .map(Some)
+            }
+            ShardRequest::ConfirmStreamBackup(position) => {
+                require_operator(principal, "confirming a backup")
+                    .and_then(|()| self.confirm_stream_backup(position))
+                    .map(|()| Some(Response::Done))
+            }
             ShardRequest::GetGeneration(component) => {
                 let generation = self.names.get_component_generation(self.get_holder_id(component));
                 Ok(Some(Response::Generation { generation, host: Some(self.shard) }))

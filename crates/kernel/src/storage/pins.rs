@@ -24,6 +24,7 @@ fn encodings_are_pinned() {
     add_table_pins(&mut pins);
     add_key_part_pins(&mut pins);
     pins.add_stored::<Item>("table 21 item");
+    pins.add_stored::<crate::streams::NumberedEvent>("table 164 event");
     pins.add_transient::<Frame<Bytes>>("frame");
     pins.add_transient::<Comparison>("comparison");
     pins.add_group_conversions(SHARD_FORMAT);

@@ -20,6 +20,7 @@ use vatwork_types::{
     keys::KeyHash,
     session::CommandId,
     state_machine::AdminRecord,
+    streams::StreamPosition,
 };
 
 use super::{
@@ -408,6 +409,15 @@ define_tables! {
     57 Lazy Adjusted body_chunks: BodyChunkKey(body: BodyId, index: u32) => Bytes;
     /// How many chunks of a body a peer has been sent, until it is told to release them.
     58 Resident Adjusted body_transfers: BodyTransferKey(body: BodyId, peer: ShardId) => u32;
+
+    /// Absent until the shard uses a stream, or is replaced.
+    160 Lazy Stays stream_partition: StreamPartitionKey(unit: ()) => crate::streams::Partition;
+    /// The last sequence number of each epoch that has numbered events, except the latest such epoch.
+    161 Lazy Stays stream_epochs: StreamEpochKey(epoch: u64) => u64;
+    162 Lazy Stays streams: StreamKey(stream: String) => crate::streams::Stream;
+    /// The position of each stream's newest deleted event.
+    163 Lazy Stays expired_streams: ExpiredStreamKey(stream: String) => StreamPosition;
+    164 Lazy Stays stream_chunks: StreamChunkKey(stream: String, last_sequence: u64) => crate::streams::StreamChunk;
 }
 
 impl Caches {

@@ -29,7 +29,8 @@ impl Kernel {
     /// The counts of the delivered event must outlast this call.
     pub(crate) fn commit_transaction(&mut self, mut transaction: Transaction) {
         transaction.mark_private_calls();
-        let Transaction { component, trace, retry, mut changes, .. } = transaction;
+        let Transaction { component, trace, retry, mut changes, version, unix_us, .. } =
+            transaction;
         let component = self.get_holder_id(component);
         for (promise, callee) in &changes.promises {
             self.create_promise(*promise, component, *callee, retry);
@@ -60,6 +61,8 @@ impl Kernel {
             has_watch |= matches!(effect, Effect::Watch { .. });
             self.apply_effect(component, trace, effect);
         }
+        let events = std::mem::take(&mut changes.events);
+        self.commit_events(component, &version.manifest.name, (trace.id, unix_us), events);
         bodies.into_iter().for_each(|body| self.adjust_body(body, -1));
         for (promise, _) in changes.promises.drain(..) {
             self.adjust_promise(promise, -1);

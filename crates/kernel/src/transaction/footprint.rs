@@ -10,7 +10,7 @@ use crate::storage::encode;
 pub struct Footprint {
     /// The promises that it settles or forwards, its own result included.
     pub results: Vec<Vec<u8>>,
-    /// Its messages, and its exit.
+    /// Its messages, its events and its exit.
     pub messages: Vec<Vec<u8>>,
     /// The values of the objects and elements that it writes.
     pub writes: Vec<u8>,
@@ -39,6 +39,7 @@ impl Transaction {
                 _ => {}
             }
         }
+        footprint.messages.extend(changes.events.encode_events());
         footprint.messages.extend(changes.exit_reason.as_ref().map(encode));
         let objects =
             changes.objects.iter().map(|(name, object)| ((name, None), &object.value.record));

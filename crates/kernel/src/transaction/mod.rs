@@ -51,6 +51,7 @@ use crate::{
         Store, encode_into,
         rows::{Collection, HeldResolver, Object, SchemaIndex},
     },
+    streams::StagedEvents,
 };
 
 /// Most writes, sends and other staged operations of one delivery.
@@ -141,6 +142,7 @@ pub struct Changes {
     /// Cancelled timers, and the timer that this delivery consumes.
     ended_timers: BTreeSet<LocalName>,
     effects: Vec<Effect>,
+    events: StagedEvents,
     /// The bytes of the shared values in `effects`.
     bodies: BTreeMap<BodyId, Vec<u8>>,
     exit_reason: Option<String>,
@@ -161,6 +163,7 @@ impl Changes {
             ended_timers,
             effects,
             bodies,
+            events,
             exit_reason,
         } = &mut *self;
         macro_rules! clear_tables {
@@ -181,7 +184,7 @@ impl Changes {
             elements,
             effects
         );
-        (*new_timers, *ended_timers, *bodies, *exit_reason) = Default::default();
+        (*new_timers, *ended_timers, *bodies, *events, *exit_reason) = Default::default();
         Some(self)
     }
 }
@@ -262,6 +265,10 @@ impl Transaction {
             Effect::Resolve(resolver, outcome) => Some((*resolver, outcome)),
             _ => None,
         })
+    }
+
+    pub fn get_events(&self) -> &StagedEvents {
+        &self.changes.events
     }
 
     /// The handlers of its new watchers and timers.
@@ -396,6 +403,11 @@ impl<'a> Scope<'a> {
             }
             Syscall::Log { level, message } => {
                 self.stage_effect(Effect::Log(level, truncate_text(message)));
+                Ok(SyscallResult::Done)
+            }
+            Syscall::AppendEvent { stream, event } => {
+                let Transaction { changes, version, .. } = self.transaction;
+                changes.events.stage_event(self.store, &version.manifest.name, stream, event)?;
                 Ok(SyscallResult::Done)
             }
         }

@@ -99,7 +99,8 @@ impl Scope<'_> {
                 Effect::CancelTimer(_) | Effect::Log(..) => 0,
             };
         }
-        bytes
+        // No usage includes events, but they must not fill the disks either.
+        bytes + changes.events.iter_body_sizes().sum::<u64>()
     }
 
     /// The charge for the stored rows that the commit overwrites or removes.

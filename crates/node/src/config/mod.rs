@@ -118,6 +118,10 @@ define_settings! {
     max_descendant_count: NonZeroU32 = const { NonZeroU32::new(65_536).unwrap() },
     /// How long a terminated component's reason, logs and history are kept [default: 3600]
     exit_retention_s: u32 = 3600,
+    /// How long a shard keeps the events of streams [default: 604800]
+    stream_retention_s: NonZeroU32 = const { NonZeroU32::new(604_800).unwrap() },
+    /// Most events of streams that one shard keeps, in MiB [default: 1024]
+    stream_retention_mib: NonZeroU32 = const { NonZeroU32::new(1024).unwrap() },
     /// Decoded rows of all shards that the node leads, in MiB [default: 32]
     row_cache_mib: NonZeroU16 = const { NonZeroU16::new(32).unwrap() },
     /// Block cache of the state store, in MiB [default: 48]

@@ -53,6 +53,8 @@ pub enum Sink {
     Forwarded,
     /// The sender's spawns and upgrades, wherever they run.
     Starts,
+    /// The flow queue of the sender's events, while it is not in its home.
+    Streams,
 }
 
 /// One sender's backlog at a sink.
@@ -142,6 +144,7 @@ impl Meter<'_> {
                 )
             }
             Sink::Results(peer, creator) => self.measure_flow(peer, Destination::Results(creator)),
+            Sink::Streams => self.measure_flow(self.sender.shard, Destination::Streams),
             Sink::Promise(promise) => {
                 let Some(row) = self.store.get(PromiseKey(promise)) else {
                     return QueueSize::EMPTY;
@@ -234,8 +237,10 @@ fn count_demands(
         .iter_scheduled_handlers()
         .skip(1)
         .map(|_| ([Some(Sink::Notifications), None], NOTIFICATION_BYTES));
+    let events = (transaction.get_events().iter_body_sizes())
+        .map(|body_bytes| ([Some(Sink::Streams), None], ITEM_BYTES + body_bytes));
     let mut demands = BTreeMap::new();
-    for (sinks, byte_count) in messages.chain(results).chain(watchers) {
+    for (sinks, byte_count) in messages.chain(results).chain(watchers).chain(events) {
         for sink in sinks.into_iter().flatten().filter(|sink| account.has_balance(sink)) {
             *demands.entry(sink).or_default() += byte_count;
         }
@@ -337,7 +342,7 @@ impl Kernel {
         }
     }
 
-    /// `message`, or else a result, has joined a flow queue that now exceeds its credit.
+    /// `message`, or else a result or an event, has joined a flow queue that now exceeds its credit.
     pub(super) fn record_long_flow(&mut self, key: FlowKey, message: Option<&Message>) {
         let FlowKey(holder, peer, destination) = key;
         let sender = self.get_sender(holder);
@@ -353,6 +358,7 @@ impl Kernel {
             (_, Destination::Results(creator)) => {
                 self.open_balance(holder, Sink::Results(peer, creator), ITEM_BYTES);
             }
+            (_, Destination::Streams) => self.open_balance(holder, Sink::Streams, ITEM_BYTES),
             _ => {}
         }
     }

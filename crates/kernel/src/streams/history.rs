@@ -1,0 +1,119 @@
+//! Numbers a partition's events, and decides whether a position belongs to its history.
+
+use serde::{Deserialize, Serialize};
+use vatwork_types::{
+    Epoch,
+    request::RequestError,
+    state::{Overlay, StateReader},
+    streams::{StreamError, StreamPosition},
+};
+
+use crate::{
+    Kernel,
+    audit::read_row,
+    storage::{
+        Key, decode, encode,
+        schema::{StreamEpochKey, StreamPartitionKey},
+    },
+};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Partition {
+    pub(super) end: StreamPosition,
+    /// A backup holds the events up to here.
+    pub(super) backed_up_end: StreamPosition,
+    /// The sum over its streams.
+    pub retained_bytes: u64,
+    /// Oldest first.
+    pub(super) gaps: Vec<Gap>,
+}
+
+/// A sequence number that stands for the events which a replacement of the shard may have lost.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Gap {
+    pub before: StreamPosition,
+    pub after: StreamPosition,
+}
+
+/// The end of the partition in the rows of a shard.
+pub fn read_stream_end(reader: &dyn StateReader) -> StreamPosition {
+    read_row(reader, StreamPartitionKey(())).unwrap_or_default().end
+}
+
+/// Like [`read_stream_end`], if this row of a shard is the one that has the end.
+pub fn parse_stream_end(key: &[u8], value: &[u8]) -> Option<StreamPosition> {
+    (key == [StreamPartitionKey::TAG]).then(|| decode::<Partition>(value).end)
+}
+
+/// Marks every event in the restored `state` as backed up.
+pub fn confirm_restored_events(state: &mut Overlay) {
+    let key = StreamPartitionKey(()).to_bytes();
+    if let Some(partition) = state.get(&key).map(|value| decode::<Partition>(&value)) {
+        state.put(&key, encode(&Partition { backed_up_end: partition.end, ..partition }));
+    }
+}
+
+impl Kernel {
+    pub(super) fn get_partition(&mut self) -> Partition {
+        self.store.get(StreamPartitionKey(())).cloned().unwrap_or_default()
+    }
+
+    pub(super) fn get_partition_mut(&mut self) -> &mut Partition {
+        self.store.get_slot(StreamPartitionKey(())).get_or_insert_default()
+    }
+
+    pub(super) fn allocate_position(&mut self, epoch: Epoch) -> StreamPosition {
+        let end = &mut self.get_partition_mut().end;
+        let position = StreamPosition { epoch, sequence: end.sequence + 1 };
+        let previous = std::mem::replace(end, position);
+        if previous.epoch != epoch && previous != StreamPosition::START {
+            // All events of a chunk have one epoch.
+            self.store_open_chunks();
+            self.store.insert(StreamEpochKey(previous.epoch.0), previous.sequence);
+        }
+        position
+    }
+
+    /// Call it in the batch that proposes the first epoch of a replacement.
+    pub(crate) fn record_stream_gap(&mut self) {
+        let (before, epoch) = (self.get_partition().end, self.store.get_header().epoch);
+        let after = self.allocate_position(Epoch(epoch));
+        self.get_partition_mut().gaps.push(Gap { before, after });
+    }
+
+    pub(super) fn check_position(&mut self, position: StreamPosition) -> Result<(), StreamError> {
+        let (end, epoch) = (self.get_partition().end, position.epoch);
+        let last_sequence = match epoch == end.epoch {
+            true => Some(end.sequence),
+            false => self.store.get(StreamEpochKey(epoch.0)).copied(),
+        };
+        if position == StreamPosition::START || last_sequence >= Some(position.sequence) {
+            return Ok(());
+        }
+        // Only the epochs of one generation have an order.
+        let epoch_ends = self.store.scan_prefix::<StreamEpochKey>(()).into_iter();
+        let resume = epoch_ends
+            .map(|(StreamEpochKey(epoch), sequence)| StreamPosition {
+                epoch: Epoch(epoch),
+                sequence,
+            })
+            .chain([end])
+            .filter(|known| known.epoch.0 >> 32 == epoch.0 >> 32 && known.epoch <= epoch)
+            .filter(|known| known.sequence < position.sequence)
+            .max_by_key(|known| known.sequence);
+        Err(StreamError::Rewound { resume: resume.unwrap_or(StreamPosition::START) })
+    }
+
+    pub(crate) fn confirm_stream_backup(
+        &mut self,
+        position: StreamPosition,
+    ) -> Result<(), RequestError> {
+        self.check_position(position).map_err(|_| RequestError::Conflict {
+            message: format!("position={position} is not in the history of shard={}", self.shard),
+        })?;
+        if position.sequence > self.get_partition().backed_up_end.sequence {
+            self.get_partition_mut().backed_up_end = position;
+        }
+        Ok(())
+    }
+}

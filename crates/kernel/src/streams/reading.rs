@@ -1,0 +1,100 @@
+//! Answers reads. The response leaves with its batch, so it has only committed events.
+
+use vatwork_abi::check_stream_name;
+use vatwork_types::{
+    request::{RequestError, Response},
+    streams::{MAX_PAGE_BYTES, StreamError, StreamPage, StreamPosition, StreamRead, StreamStart},
+};
+
+use crate::{
+    Kernel,
+    storage::{
+        KeyRange,
+        schema::{ExpiredStreamKey, StreamChunkKey, StreamKey},
+    },
+};
+
+/// Bounds the chunks that a read fetches in vain.
+const SCAN_PAGE_ROW_COUNT: usize = 64;
+
+impl Kernel {
+    pub(crate) fn read_stream(&mut self, read: &StreamRead) -> Result<Response, RequestError> {
+        check_stream_name(&read.stream).map_err(|message| RequestError::Invalid { message })?;
+        self.store_open_chunk(&read.stream);
+        Ok(Response::Stream(Box::new(self.read_stream_page(read))))
+    }
+
+    /// The position of the newest event that `stream` no longer retains.
+    pub(super) fn get_expired_end(&mut self, stream: &str) -> StreamPosition {
+        self.store.get(ExpiredStreamKey(stream.to_owned())).copied().unwrap_or_default()
+    }
+
+    fn read_stream_page(&mut self, read: &StreamRead) -> Result<StreamPage, StreamError> {
+        let (partition, expired_end) = (self.get_partition(), self.get_expired_end(&read.stream));
+        let end = if read.only_backed_up { partition.backed_up_end } else { partition.end };
+        let mut start = match read.start {
+            StreamStart::Oldest => expired_end,
+            StreamStart::Newest => end,
+            StreamStart::After(position) => {
+                self.check_position(position)?;
+                if position.sequence < expired_end.sequence {
+                    return Err(StreamError::Expired { resume: expired_end });
+                }
+                position
+            }
+        };
+        let sequences = start.sequence + 1..=end.sequence;
+        for gap in partition.gaps.iter().filter(|gap| sequences.contains(&gap.after.sequence)) {
+            let page = self.collect_events(read, start, gap.before);
+            match (page.events.is_empty(), read.start) {
+                (false, _) => return Ok(StreamPage { is_at_end: false, ..page }),
+                (true, StreamStart::Oldest) => start = gap.after,
+                (true, _) => return Err(StreamError::Lost { resume: gap.after }),
+            }
+        }
+        Ok(self.collect_events(read, start, end))
+    }
+
+    /// Returns the first events after `start`, up to and including `end`.
+    fn collect_events(
+        &mut self,
+        read: &StreamRead,
+        start: StreamPosition,
+        end: StreamPosition,
+    ) -> StreamPage {
+        let next = if end.sequence > start.sequence { end } else { start };
+        let mut page = StreamPage { events: Vec::new(), next, is_at_end: true };
+        let stream = self.store.get(StreamKey(read.stream.clone()));
+        let last_sequence = stream.map_or(0, |stream| stream.last_sequence);
+        if start.sequence >= last_sequence.min(end.sequence) {
+            return page;
+        }
+        let mut range = KeyRange::from_bounds::<StreamChunkKey>(
+            (read.stream.clone(), start.sequence + 1),
+            (read.stream.clone(), last_sequence + 1),
+        );
+        let (max_bytes, mut page_bytes) = (read.max_bytes.min(MAX_PAGE_BYTES) as usize, 0);
+        let row_count = (read.max_event_count as usize).clamp(1, SCAN_PAGE_ROW_COUNT);
+        'scan: while !range.is_empty() {
+            for (_, chunk) in self.store.scan_page::<StreamChunkKey>(&mut range, row_count) {
+                let events = chunk.iter_events();
+                for entry in events.filter(|(position, _)| position.sequence > start.sequence) {
+                    let (position, body_bytes) = (entry.0, entry.1.body.len());
+                    if position.sequence > end.sequence {
+                        break 'scan;
+                    }
+                    page_bytes += size_of_val(&entry) + body_bytes;
+                    page.events.push(entry);
+                    let is_full = page_bytes >= max_bytes
+                        || page.events.len() >= read.max_event_count as usize;
+                    if is_full && position.sequence < last_sequence.min(end.sequence) {
+                        (page.next, page.is_at_end) = (position, false);
+                        break 'scan;
+                    }
+                }
+            }
+        }
+        self.store.count_response(page_bytes);
+        page
+    }
+}
