@@ -11,8 +11,9 @@ use vatwork_abi::{Incarnation, ModuleHash};
 
 use crate::{ComponentId, Epoch, TraceId};
 
-/// A larger [`StreamRead::max_bytes`] is lowered to this.
+/// Larger values of [`StreamRead::max_bytes`] and [`StreamRead::max_wait_ms`] are lowered to these.
 pub const MAX_PAGE_BYTES: u32 = 1 << 20;
+pub const MAX_WAIT_MS: u32 = 10_000;
 
 /// Identifies a prefix of a partition's history by its last event, as a term and an index do in a Raft log.
 /// It stays valid for as long as the history has that prefix, even in a restored cluster.
@@ -54,13 +55,22 @@ pub struct StreamRead {
     pub max_event_count: u32,
     /// Stops at the position that a backup has confirmed.
     pub only_backed_up: bool,
+    /// How long the leader may wait for an event before it returns an empty page. Only `After` waits.
+    pub max_wait_ms: u32,
 }
 
 impl StreamRead {
-    /// Requests the largest page.
+    /// Requests the largest page, without waiting.
     pub fn new(stream: &str, start: StreamStart) -> Self {
         let (max_bytes, max_event_count) = (MAX_PAGE_BYTES, u32::MAX);
-        Self { stream: stream.to_owned(), start, max_bytes, max_event_count, only_backed_up: false }
+        Self {
+            stream: stream.to_owned(),
+            start,
+            max_bytes,
+            max_event_count,
+            only_backed_up: false,
+            max_wait_ms: 0,
+        }
     }
 }
 
@@ -87,6 +97,8 @@ pub struct StreamPage {
     pub next: StreamPosition,
     /// Whether the page has reached the end of the partition, or with `only_backed_up` of its backed-up part.
     pub is_at_end: bool,
+    /// The shard's present generation, which changes whenever its history may have been rewound.
+    pub generation: u32,
 }
 
 /// Why a read cannot continue at its position. Repeating it gives an error again.

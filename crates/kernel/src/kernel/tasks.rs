@@ -67,6 +67,7 @@ impl Kernel {
             TaskKind::SessionReview => self.run_session_review_step(),
             TaskKind::Settlements => self.run_settlement_step(task.owner),
             TaskKind::StreamRetention => self.run_stream_retention_step(),
+            TaskKind::StreamWaiters => self.run_stream_waiter_step(),
             TaskKind::Sweep => self.run_sweep_step(task),
             TaskKind::TreeScan => self.run_tree_scan_step(),
         }

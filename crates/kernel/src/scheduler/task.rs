@@ -58,6 +58,7 @@ pub enum TaskKind {
     SessionReview,
     Settlements,
     StreamRetention,
+    StreamWaiters,
     Sweep,
     /// Reports the resolvers that format version 3 stored.
     SwitchScan,

@@ -143,8 +143,8 @@ impl Kernel {
                 .map(|()| Some(Response::Done)),
             ShardRequest::ReadStream(read) => {
                 require_operator(principal, "reading a stream without its grant")
-                    .and_then(|()| self.read_stream(&read))
-                    .map(Some)
+                    .and_then(|()| self.read_stream(reply_to, read))
+                    .map(|()| None)
             }
             ShardRequest::ConfirmStreamBackup(position) => {
                 require_operator(principal, "confirming a backup")

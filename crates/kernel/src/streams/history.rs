@@ -113,6 +113,7 @@ impl Kernel {
         })?;
         if position.sequence > self.get_partition().backed_up_end.sequence {
             self.get_partition_mut().backed_up_end = position;
+            self.wake_waiters(|read| read.only_backed_up);
         }
         Ok(())
     }

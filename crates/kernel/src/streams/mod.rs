@@ -11,6 +11,7 @@ mod history;
 mod reading;
 mod retention;
 mod staging;
+mod waiters;
 
 use std::collections::BTreeMap;
 
@@ -99,6 +100,7 @@ struct OpenChunk {
 #[derive(Default)]
 pub struct Streams {
     open_chunks: BTreeMap<String, OpenChunk>,
+    waiters: waiters::Waiters,
     /// A copy of [`Partition::retained_bytes`].
     retained_bytes: u64,
 }
@@ -137,6 +139,8 @@ impl Kernel {
             self.register_stream(&stream, module_name);
             self.streams.open_chunks.insert(stream.clone(), OpenChunk::default());
             added_bytes += CHUNK_OVERHEAD_BYTES;
+            // A read closes the chunk of its stream, so no reader waits while one is open.
+            self.wake_waiters(|read| read.stream == stream && !read.only_backed_up);
         }
         let chunk = self.streams.open_chunks.get_mut(&stream).expect("chunk is open");
         let previous_length = chunk.events.len();

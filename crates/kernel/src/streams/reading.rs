@@ -1,9 +1,7 @@
 //! Answers reads. The response leaves with its batch, so it has only committed events.
 
-use vatwork_abi::check_stream_name;
-use vatwork_types::{
-    request::{RequestError, Response},
-    streams::{MAX_PAGE_BYTES, StreamError, StreamPage, StreamPosition, StreamRead, StreamStart},
+use vatwork_types::streams::{
+    MAX_PAGE_BYTES, StreamError, StreamPage, StreamPosition, StreamRead, StreamStart,
 };
 
 use crate::{
@@ -18,18 +16,16 @@ use crate::{
 const SCAN_PAGE_ROW_COUNT: usize = 64;
 
 impl Kernel {
-    pub(crate) fn read_stream(&mut self, read: &StreamRead) -> Result<Response, RequestError> {
-        check_stream_name(&read.stream).map_err(|message| RequestError::Invalid { message })?;
-        self.store_open_chunk(&read.stream);
-        Ok(Response::Stream(Box::new(self.read_stream_page(read))))
-    }
-
     /// The position of the newest event that `stream` no longer retains.
     pub(super) fn get_expired_end(&mut self, stream: &str) -> StreamPosition {
         self.store.get(ExpiredStreamKey(stream.to_owned())).copied().unwrap_or_default()
     }
 
-    fn read_stream_page(&mut self, read: &StreamRead) -> Result<StreamPage, StreamError> {
+    pub(super) fn read_stream_page(
+        &mut self,
+        read: &StreamRead,
+    ) -> Result<StreamPage, StreamError> {
+        self.store_open_chunk(&read.stream);
         let (partition, expired_end) = (self.get_partition(), self.get_expired_end(&read.stream));
         let end = if read.only_backed_up { partition.backed_up_end } else { partition.end };
         let mut start = match read.start {
@@ -63,7 +59,8 @@ impl Kernel {
         end: StreamPosition,
     ) -> StreamPage {
         let next = if end.sequence > start.sequence { end } else { start };
-        let mut page = StreamPage { events: Vec::new(), next, is_at_end: true };
+        let generation = self.names.get_generation();
+        let mut page = StreamPage { events: Vec::new(), next, is_at_end: true, generation };
         let stream = self.store.get(StreamKey(read.stream.clone()));
         let last_sequence = stream.map_or(0, |stream| stream.last_sequence);
         if start.sequence >= last_sequence.min(end.sequence) {
