@@ -228,7 +228,7 @@ impl Kernel {
             None => self.store.get(ChannelKey(peer)).cloned(),
         };
         let mut channel = row.unwrap_or_default();
-        channel.next_inbound_sequence += self.deferred.get_segment_count(peer);
+        channel.next_inbound_sequence += self.channels.deferred.get_segment_count(peer);
         // Such a channel has sent no segment since the forced recovery, and had none acknowledged.
         if self.is_unverified_replacement() {
             channel.outbox.end = channel.outbox.start;
@@ -239,11 +239,11 @@ impl Kernel {
     fn send_comparison(&mut self, destination: ShardId, comparison: Comparison) {
         let expects_reply = matches!(comparison, Comparison::Query { .. });
         let payload = encode(&(COMPARISON_VERSION, comparison)).into();
-        self.outputs.push(Some(Output::Frame {
+        self.batch.push_output(Output::Frame {
             destination,
             payload,
             expects_reply,
             is_background: false,
-        }));
+        });
     }
 }

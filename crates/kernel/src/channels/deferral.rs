@@ -144,13 +144,14 @@ impl Kernel {
                 self.record_receipt(component, peer, count);
             }
         }
-        if self.deferred.item_count < MAX_DEFERRED_ITEM_COUNT
+        if self.channels.deferred.item_count < MAX_DEFERRED_ITEM_COUNT
             && items.iter().all(can_wait)
-            && (items.iter().any(is_deferrable) || self.deferred.get_segment_count(peer) > 0)
+            && (items.iter().any(is_deferrable)
+                || self.channels.deferred.get_segment_count(peer) > 0)
         {
             let owner = items.iter().find_map(find_target);
             let owner = owner.map_or(HolderId::KERNEL, |target| self.get_holder_id(target));
-            self.deferred.push_segment(peer, owner, items);
+            self.channels.deferred.push_segment(peer, owner, items);
             return self.wake_task(Task::new(TaskKind::DeferredSegments, owner, WorkClass::Retry));
         }
         while self.apply_deferred_segment(peer, None) {}
@@ -159,11 +160,11 @@ impl Kernel {
 
     pub(crate) fn run_deferred_segment_step(&mut self, owner: HolderId) -> TaskState {
         self.run_feeder_step(|kernel| {
-            while let Some(peer) = pop_element(&mut kernel.deferred.turns, owner)
+            while let Some(peer) = pop_element(&mut kernel.channels.deferred.turns, owner)
                 && !kernel.apply_deferred_segment(peer, Some(owner))
             {}
             kernel.run_settlements(STEP_TIME_NS);
-            TaskState::from_readiness(kernel.deferred.turns.contains_key(&owner))
+            TaskState::from_readiness(kernel.channels.deferred.turns.contains_key(&owner))
         })
     }
 
@@ -173,7 +174,7 @@ impl Kernel {
         peer: ShardId,
         task_owner: Option<HolderId>,
     ) -> bool {
-        let items = self.deferred.pop_segment(peer);
+        let items = self.channels.deferred.pop_segment(peer);
         items.map(|items| self.apply_segment(peer, items, task_owner)).is_some()
     }
 }

@@ -62,6 +62,7 @@ pub struct Channels {
     outbox_item_count: u64,
     credits: Credits,
     backlogs: Backlogs,
+    pub(crate) deferred: deferral::DeferredSegments,
     /// Peers that have a backlog, and room for it.
     ready_peers: VecDeque<ShardId>,
     producer: HolderId,
@@ -72,6 +73,7 @@ impl Channels {
     pub fn new(lazy_frame_delay: Duration) -> Self {
         Self {
             links: BTreeMap::new(),
+            deferred: Default::default(),
             open_peers: Vec::new(),
             urgent_peers: BTreeSet::new(),
             shared_commits: Default::default(),
@@ -304,12 +306,12 @@ impl Kernel {
             let frame = self.build_frame(peer);
             let (payload, expects_reply) = (frame.to_bytes(), frame.expects_reply());
             let is_background = self.channels.get_link_mut(peer).end_frame();
-            self.outputs.push(Some(Output::Frame {
+            self.batch.push_output(Output::Frame {
                 destination: peer,
                 payload,
                 expects_reply,
                 is_background,
-            }));
+            });
         }
     }
 
@@ -322,7 +324,7 @@ impl Kernel {
             .transmit_segments(now + self.config.retransmit_timeout, |sequence| {
                 self.store.load_segment_payload(SegmentKey(peer, sequence))
             });
-        let has_deferred_segments = self.deferred.get_segment_count(peer) > 0;
+        let has_deferred_segments = self.channels.deferred.get_segment_count(peer) > 0;
         let signals = Signals {
             has_deferred_segments,
             load_percent,

@@ -63,7 +63,7 @@ impl Kernel {
     }
 
     fn acknowledge_promptly(&mut self, peer: ShardId, is_urgent: bool) {
-        if self.deferred.get_segment_count(peer) == 0 {
+        if self.channels.deferred.get_segment_count(peer) == 0 {
             self.channels.get_link_mut(peer).mark_foreground();
             return match is_urgent {
                 true => self.channels.schedule_urgent_frame(peer),
@@ -78,7 +78,7 @@ impl Kernel {
     pub(super) fn get_expected_sequence(&mut self, peer: ShardId) -> u64 {
         let channel = self.store.get(ChannelKey(peer));
         channel.map_or(0, |channel| channel.next_inbound_sequence)
-            + self.deferred.get_segment_count(peer)
+            + self.channels.deferred.get_segment_count(peer)
     }
 
     fn receive_segment(&mut self, peer: ShardId, epoch: u32, sequence: u64, payload: &[u8]) {

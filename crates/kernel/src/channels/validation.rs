@@ -257,7 +257,7 @@ impl Kernel {
             }
             _ => {}
         }
-        let (refusals, batch_number) = (&mut self.channels.refusals.0, self.batch_number);
+        let (refusals, batch_number) = (&mut self.channels.refusals.0, self.batch.get_number());
         match refusals.back_mut().filter(|last| last.batch_number == batch_number) {
             Some(last) => last.count += 1,
             None => refusals.push_back(BatchRefusals { batch_number, count: 1, peer, cause }),

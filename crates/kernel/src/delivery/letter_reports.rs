@@ -28,7 +28,7 @@ impl Kernel {
     pub(crate) fn expire_letter_report(&mut self) {
         if self.letter_report_end.take_if(|end| *end <= self.now.monotonic).is_some() {
             self.store.remove(UnreportedLettersKey(()));
-            self.is_commit_due = true;
+            self.batch.request_commit();
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The kernel's state and entry points.
 
 mod inbound_frames;
+pub(crate) mod open_batch;
 mod slices;
 mod tasks;
 
@@ -8,6 +9,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use inbound_frames::InboundFrames;
+use open_batch::OpenBatch;
 use vatwork_abi::ModuleHash;
 use vatwork_types::{
     MonotonicTime, Now, ShardId,
@@ -20,7 +22,7 @@ use vatwork_types::{
 
 use crate::{
     KernelConfig,
-    channels::{Channels, deferral::DeferredSegments},
+    channels::Channels,
     delivery::executions::Executions,
     flow_control::{
         admission::Admission, backoff::Backoff, downstream::Downstream, ingress::Ingress,
@@ -64,7 +66,6 @@ pub struct Kernel {
     pub(crate) backoff: Backoff,
     pub(crate) channels: Channels,
     pub(crate) downstream: Downstream,
-    pub(crate) deferred: DeferredSegments,
     pub(crate) disk_limits: DiskLimits,
     pub(crate) executions: Executions,
     pub(crate) forced_recovery: Option<ForcedRecovery>,
@@ -85,12 +86,7 @@ pub struct Kernel {
     pub(crate) letter_report_end: Option<MonotonicTime>,
     pub(crate) activity: ActivityMeter,
 
-    /// The number and outputs of the unsealed batch. `None` is a withdrawn output.
-    pub(crate) batch_number: u64,
-    pub(crate) outputs: Vec<Option<Output>>,
-    /// The unsealed batch is to be committed even if it has no outputs.
-    pub(crate) is_commit_due: bool,
-    commit_deadline: Option<MonotonicTime>,
+    pub(crate) batch: OpenBatch,
     generation: u32,
     /// The batch that holds an epoch not yet in use.
     epoch_batch_number: Option<u64>,
@@ -145,7 +141,6 @@ impl Kernel {
             alarms: Alarms::default(),
             backoff: Backoff::default(),
             downstream: Downstream::default(),
-            deferred: DeferredSegments::default(),
             disk_limits: DiskLimits::default(),
             executions: Executions::default(),
             forwarding: Forwarding::default(),
@@ -162,10 +157,7 @@ impl Kernel {
             statistics: ShardStatistics::default(),
             letter_report_end: None,
             activity: ActivityMeter::new(now.monotonic),
-            batch_number: 1,
-            outputs: Vec::new(),
-            is_commit_due: false,
-            commit_deadline: Some(now.monotonic),
+            batch: OpenBatch::new(now.monotonic),
             generation,
             epoch_batch_number: None,
             inbound_frames: InboundFrames::default(),
@@ -283,7 +275,7 @@ impl Kernel {
 
     /// Releases `response` with the next batch.
     pub fn send_response(&mut self, reply_to: ReplyAddress, response: Response) {
-        self.outputs.push(Some(Output::Response { reply_to, response }));
+        self.batch.push_output(Output::Response { reply_to, response });
     }
 
     pub(crate) fn set_time(&mut self, now: Now) {
@@ -298,8 +290,8 @@ impl Kernel {
         let sequence = previous.checked_add(1).expect("epochs are exhausted");
         header.epoch = u64::from(self.generation) << 32 | u64::from(sequence);
         self.store.get_slot(ConfirmedEpochKey(())).get_or_insert(previous);
-        self.epoch_batch_number = Some(self.batch_number);
-        self.is_commit_due = true;
+        self.epoch_batch_number = Some(self.batch.get_number());
+        self.batch.request_commit();
     }
 
     /// Whether `holder` was created before the backup that this shard was restored from.
@@ -324,7 +316,7 @@ impl Kernel {
     /// Makes the host take another batch if frames are waiting for one.
     fn schedule_remaining_frames(&mut self) {
         if self.channels.has_urgent_frames() {
-            self.commit_deadline = Some(self.now.monotonic);
+            self.batch.set_deadline(self.now.monotonic);
         }
     }
 }

@@ -22,14 +22,17 @@ impl Kernel {
     pub fn get_work_deadline(&self) -> Option<MonotonicTime> {
         if !self.has_epoch() || self.is_replication_congested() {
             let query_time = self.forced_recovery.as_ref().and_then(ForcedRecovery::get_deadline);
-            return self.commit_deadline.or(query_time);
+            return self.batch.get_deadline().or(query_time);
         }
         let now = self.now.monotonic;
         if self.garbage.has_new_items() {
             return Some(now);
         }
-        let deadlines =
-            [self.commit_deadline, self.channels.get_deadline(), self.scheduler.get_deadline(now)];
+        let deadlines = [
+            self.batch.get_deadline(),
+            self.channels.get_deadline(),
+            self.scheduler.get_deadline(now),
+        ];
         deadlines.into_iter().flatten().min()
     }
 
@@ -55,7 +58,9 @@ impl Kernel {
             self.free_new_garbage();
             let start = std::mem::replace(&mut totals, self.read_usage());
             let usage = totals - start;
-            self.is_commit_due |= self.scheduler.end_step(step, state, usage, self.batch_number);
+            if self.scheduler.end_step(step, state, usage, self.batch.get_number()) {
+                self.batch.request_commit();
+            }
             self.activity.add_cpu_time(task.owner, usage.time_ns, self.now.monotonic);
             let cost = Duration::from_nanos(usage.get_cost_ns().max(MIN_STEP_COST_NS));
             match task.class {
@@ -69,26 +74,25 @@ impl Kernel {
     /// Nothing can observe a write before an output depends on it, so such writes wait for a while
     /// to share another commit.
     fn should_seal_batch(&mut self) -> bool {
-        if !self.outputs.is_empty() || self.channels.has_urgent_frames() {
+        if self.batch.has_outputs() || self.channels.has_urgent_frames() {
             return true;
         }
         let unsealed_bytes = self.store.flush_changes();
         if unsealed_bytes == 0 && !self.channels.has_open_segments() {
-            (self.is_commit_due, self.commit_deadline) = (false, None);
-            self.scheduler
-                .release_batches(self.batch_number..=self.batch_number, self.now.monotonic);
+            self.batch.cancel_commit();
+            let number = self.batch.get_number();
+            self.scheduler.release_batches(number..=number, self.now.monotonic);
             return false;
         }
-        let now = self.now.monotonic;
-        let deadline = *self.commit_deadline.get_or_insert(now + self.config.lazy_commit_delay);
-        self.is_commit_due || deadline <= now || unsealed_bytes > MAX_LAZY_BYTES
+        self.batch.poll_lazy_commit(self.now.monotonic, self.config.lazy_commit_delay)
+            || unsealed_bytes > MAX_LAZY_BYTES
     }
 }
 
 impl LeaderStateMachine for Kernel {
     fn run_slice(&mut self, now: Now, budget: SliceBudget) -> SliceReport {
         self.set_time(now);
-        self.is_commit_due |= self.commit_deadline.take_if(|time| *time <= now.monotonic).is_some();
+        self.batch.expire_deadline(now.monotonic);
         self.advance_forced_recovery();
         if !self.has_epoch() || self.is_replication_congested() {
             return SliceReport::default();
@@ -124,9 +128,7 @@ impl LeaderStateMachine for Kernel {
         self.emit_frames();
         self.store_open_chunks();
         self.add_service_time_to_batch();
-        let number = self.batch_number;
-        self.batch_number += 1;
-        (self.is_commit_due, self.commit_deadline) = (false, None);
+        let (number, outputs) = self.batch.seal();
         self.schedule_remaining_frames();
         debug_assert!(!self.garbage.has_new_items(), "a failover would lose unstored garbage");
         let write_set = self.store.seal_batch(number);
@@ -140,7 +142,7 @@ impl LeaderStateMachine for Kernel {
             );
         }
         self.evict_rows();
-        Some(Batch { number, write_set, outputs: self.outputs.drain(..).flatten().collect() })
+        Some(Batch { number, write_set, outputs })
     }
 
     fn handle_applied(&mut self, now: Now, batch_number: u64) {

@@ -63,7 +63,7 @@ impl Kernel {
             return result;
         }
         match self.store.get(ModuleUseKey(hash)).copied() {
-            None => self.outputs.push(Some(Output::FetchModule(hash))),
+            None => self.batch.push_output(Output::FetchModule(hash)),
             Some(1..) if let ModuleStatus::Ready(module) = self.engine.get_module_status(hash) => {
                 self.finish_module(hash, module)
             }
@@ -73,7 +73,7 @@ impl Kernel {
                     if use_count == 0 {
                         self.delete_module_rows(hash);
                     }
-                    self.outputs.push(Some(Output::FetchModule(hash)));
+                    self.batch.push_output(Output::FetchModule(hash));
                 }
                 wasm => self.receive_module(hash, wasm),
             },
@@ -190,8 +190,8 @@ impl Kernel {
     ) {
         let chunk = wasm.slice_ref(get_chunk(&wasm, chunk_index));
         self.store.write_uncached(ModuleChunkKey(hash, chunk_index), &chunk);
-        self.is_commit_due = true;
-        let batch_number = self.batch_number;
+        self.batch.request_commit();
+        let batch_number = self.batch.get_number();
         self.lifecycle
             .modules
             .set_stage(hash, Stage::Committing { batch_number, chunk_index, wasm, module });

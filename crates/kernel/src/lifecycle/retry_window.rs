@@ -139,8 +139,10 @@ impl Kernel {
         if window.review_time <= now {
             window.release_stalled_destinations(now);
         }
-        let credit = window
-            .find_credit(now, self.deferred.count_messages(component.to_component(self.shard)));
+        let credit = window.find_credit(
+            now,
+            self.channels.deferred.count_messages(component.to_component(self.shard)),
+        );
         window.is_awaited |= credit.is_none();
         credit.ok_or(window.review_time)
     }
@@ -153,7 +155,8 @@ impl Kernel {
 
     /// `shard` has delivered `count` rejections of `component`. Their retries are queued here, or follow.
     pub(crate) fn record_receipt(&mut self, component: HolderId, shard: ShardId, count: u64) {
-        let deferred_count = self.deferred.count_messages(component.to_component(self.shard));
+        let deferred_count =
+            self.channels.deferred.count_messages(component.to_component(self.shard));
         self.update_retry_window(component, |window, now| {
             window.add_receipt(now, shard, count);
             let retry_count = window.count_retry_slots(now, deferred_count);
@@ -183,7 +186,10 @@ impl Kernel {
         update(window, now);
         if window.is_awaited
             && window
-                .find_credit(now, self.deferred.count_messages(component.to_component(self.shard)))
+                .find_credit(
+                    now,
+                    self.channels.deferred.count_messages(component.to_component(self.shard)),
+                )
                 .is_some()
         {
             window.is_awaited = false;

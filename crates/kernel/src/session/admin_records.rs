@@ -183,7 +183,7 @@ impl Kernel {
     pub(crate) fn report_admin_records(&mut self) {
         let batch = self.read_first_admin_records();
         if !batch.is_empty() {
-            self.outputs.push(Some(Output::RecordActions(ShardActions(batch))));
+            self.batch.push_output(Output::RecordActions(ShardActions(batch)));
         }
     }
 

@@ -51,8 +51,8 @@ pub struct PendingReply {
     reply_to: ReplyAddress,
     /// Earlier requests for the same command, whose clients may still be waiting.
     earlier_addresses: Vec<ReplyAddress>,
-    /// The batch number and output index of an `Accepted` that `Settled` makes redundant.
-    acceptance: Option<(u64, usize)>,
+    /// An `Accepted` that `Settled` makes redundant.
+    acceptance: Option<crate::kernel::open_batch::OutputId>,
     _charge: super::reply_budget::ReplyCharge,
 }
 
@@ -225,7 +225,7 @@ impl Kernel {
         };
         let mut evicted_address = None;
         if final_response.is_none() {
-            let acceptance = promise.is_none().then_some((self.batch_number, self.outputs.len()));
+            let acceptance = promise.is_none().then_some(self.batch.get_next_output_id());
             let client = self.get_session_details(session).client;
             let can_add_address = self.sessions.reply_budget.can_add_address(client);
             let previous = self.sessions.get_activity(session).pending_replies.get(&id);
@@ -276,10 +276,8 @@ impl Kernel {
         self.adjust_promise(promise, -1);
         if let Some(pending) = self.take_pending_reply(session, &id) {
             self.sessions.get_activity(session).last_request_us = self.get_service_time_us();
-            if let Some((_, index)) =
-                pending.acceptance.filter(|(number, _)| *number == self.batch_number)
-            {
-                self.outputs[index] = None;
+            if let Some(acceptance) = pending.acceptance {
+                self.batch.withdraw_output(acceptance);
             }
             let response = match &state {
                 CommandState::Settled(outcome) => Response::Settled(outcome.clone()),

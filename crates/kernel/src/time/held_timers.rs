@@ -59,7 +59,7 @@ impl Kernel {
             return *snapshot;
         }
         let (origin_end, arrival_end) =
-            (self.settlements.seal_origins(), self.deferred.get_arrival_end());
+            (self.settlements.seal_origins(), self.channels.deferred.get_arrival_end());
         let snapshot = Snapshot { origin_end, arrival_end };
         let flushed_end_us = if is_ordered { self.get_flushed_end_us(component) } else { u64::MAX };
         let end_us = self.get_due_end_us().min(self.get_service_time_us()).min(flushed_end_us);
@@ -104,8 +104,10 @@ impl Kernel {
         let Some(&(alarm, snapshot)) = queue.and_then(VecDeque::front) else {
             return TaskState::from_readiness(self.review_due_timers(component));
         };
-        if let Some(peer) =
-            self.deferred.find_sending_peer(self.get_component_id(component), snapshot.arrival_end)
+        if let Some(peer) = self
+            .channels
+            .deferred
+            .find_sending_peer(self.get_component_id(component), snapshot.arrival_end)
         {
             self.apply_deferred_segment(peer, None);
             return TaskState::Ready;

@@ -145,7 +145,7 @@ impl Kernel {
     pub(crate) fn run_clock_checkpoint(&mut self) {
         if self.get_checkpoint_deadline().is_some_and(|time| time <= self.now.monotonic) {
             self.store_service_time();
-            self.is_commit_due = true;
+            self.batch.request_commit();
         }
     }
 }
