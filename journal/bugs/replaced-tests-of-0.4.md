@@ -65,4 +65,4 @@ Another model read the diffs of those three restorations and of the later test c
 |---|---|---|
 | `joining_nodes_get_an_even_share_of_the_replicas` | Expects six shards and three replicas on each node, instead of two | Each joining node now adds a shard. |
 | `clients/audit_record_lacks_token` | Selects the action that starts with `suspend` | The operator's call of a method of that name now has a record too. |
-| `state/harness.py`, `upgrade_nodes` | Accepts the refusal of old modules in any node's log, instead of node 1's | It failed once at a load average of 270. The logs were gone, so that `cluster up` had ended node 1 first is an inference from the launcher's code. A follower that had not applied the component's rows would look the same. |
+| `state/harness.py`, `upgrade_nodes` | Accepts the refusal of old modules in any node's log, instead of node 1's | It failed once at a load average of 270. The logs were gone, so it is an inference from the code that the harness's `stop_nodes` had ended node 1 before it logged the refusal. A follower that had not applied the component's rows would look the same. |
