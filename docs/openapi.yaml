@@ -64,6 +64,64 @@ paths:
                   generation: { type: integer, format: int64 }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/streams/{name}/read:
+    parameters:
+      - { name: name, in: path, required: true, description: A stream that the token grants., schema: { type: string } }
+    post:
+      operationId: readStream
+      summary: Read one page of events; it changes nothing, so it can be repeated
+      description: Refuses a cursor with 400 `invalid_cursor`, or 409 `cursor_invalidated` or `cursor_expired`.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                cursor: { type: [string, "null"], description: The previous page's. }
+                start: { enum: [oldest, end], default: oldest, description: Applies without a cursor. }
+                wait_ms: { type: integer, minimum: 0, maximum: 60000, default: 0, description: How long to wait for an event. }
+                limit: { type: integer, minimum: 1, maximum: 10000, default: 10000 }
+                only_backed_up: { type: boolean, default: false }
+                skips_expired: { type: boolean, default: false, description: Continue after `cursor_expired`. }
+                allows_rewind: { type: boolean, default: false, description: Continue after `cursor_invalidated`. }
+                member:
+                  type: object
+                  description: One of `count` consumers that divide the partitions. By default the cursor's.
+                  required: [index, count]
+                  properties:
+                    index: { type: integer, minimum: 0 }
+                    count: { type: integer, minimum: 1 }
+      responses:
+        "200":
+          description: Store `cursor` atomically with the effects of `events`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, cursor, has_more, unavailable_partitions, reset_partitions]
+                properties:
+                  events:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, component, incarnation, module, trace, unix_time_us, schema_version]
+                      properties:
+                        id: { type: string, description: Unique and never reused. }
+                        component: { type: string }
+                        incarnation: { type: integer, format: int64 }
+                        module: { type: string }
+                        trace: { type: integer, format: int64 }
+                        unix_time_us: { type: integer, format: int64 }
+                        schema_version: { type: integer, format: int64 }
+                        body: { $ref: "#/components/schemas/Value" }
+                        encoded_body: { type: string, description: CBOR in hexadecimal. Replaces a `body` that has no JSON form. }
+                  cursor: { type: string }
+                  has_more: { type: boolean }
+                  unavailable_partitions: { type: array, items: { type: integer } }
+                  reset_partitions: { type: array, items: { type: integer }, description: Where the cursor has skipped expired events or was rewound. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/sessions:
     post:
       operationId: openSession
@@ -431,7 +489,7 @@ paths:
               properties:
                 label: { type: string }
                 grant:
-                  examples: [operator, unaudited_operator, viewer, state_viewer, backup, { roots: [counter] }, { release: { labels: { app: bank }, tags: [] } }]
+                  examples: [operator, unaudited_operator, viewer, state_viewer, backup, { roots: [counter] }, { consumer: { streams: [trades], roots: [] } }, { release: { labels: { app: bank }, tags: [] } }]
                 expires_in_s: { type: integer, format: int64 }
                 client: { examples: [automatic, new, { replaces: 17 }] }
       responses:
@@ -584,7 +642,7 @@ components:
             [failed, trapped, upgraded, abandoned, revoked, resolver_dropped, no_such_method,
              invalid_arguments, terminated, invalid_result, invalid_request, too_large, unauthenticated,
              permission_denied, not_found, unknown_session, no_stored_result, conflict, overloaded,
-             key_of_predecessor, resend_refused, unavailable]
+             key_of_predecessor, resend_refused, unavailable, invalid_cursor, cursor_invalidated, cursor_expired]
         message: { type: string }
         outcome_unknown: { type: boolean, description: "Whether the request may have taken effect, also through a method that passed on its result. Absent in a cause." }
         upgrade:

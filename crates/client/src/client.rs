@@ -28,6 +28,7 @@ use crate::{
     numbering::Origin,
     reply::Reply,
     session::OpenedSession,
+    streams::PartitionRequests,
     takeover::take_over_session,
     transport::Transport,
 };
@@ -43,6 +44,7 @@ pub struct Client {
     shared: Arc<SharedState>,
     /// A program that opens a session in one of these shards may have chosen it by that name.
     last_resolved_names: Arc<Mutex<BTreeMap<ShardId, String>>>,
+    partition_requests: Arc<PartitionRequests>,
 }
 
 impl Client {
@@ -57,7 +59,8 @@ impl Client {
         let shared = Arc::new(SharedState { discovery, statistics, shedding_bytes, waiting_bytes });
         let (submissions, receiver) = mpsc::unbounded_channel();
         tokio::spawn(Driver::run(shared.clone(), receiver));
-        Ok(Self { submissions, shared, last_resolved_names: Arc::default() })
+        let partition_requests = Arc::new(PartitionRequests::from_submissions(submissions.clone()));
+        Ok(Self { submissions, shared, last_resolved_names: Arc::default(), partition_requests })
     }
 
     pub fn get_topology(&self) -> Arc<Topology> {
@@ -208,6 +211,10 @@ impl Client {
 
     pub(crate) async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
         self.shared.discovery.get_node_status(node).await
+    }
+
+    pub(crate) fn get_partition_requests(&self) -> &PartitionRequests {
+        &self.partition_requests
     }
 
     pub(crate) fn get_discovery(&self) -> &Discovery {

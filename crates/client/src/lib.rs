@@ -36,6 +36,7 @@ mod pool;
 mod reference;
 mod reply;
 mod session;
+mod streams;
 mod takeover;
 pub mod transport;
 mod unread_refusals;
@@ -58,6 +59,7 @@ pub use pending::Pending;
 pub use pool::SessionPool;
 pub use reference::{NoArguments, Reference};
 pub use session::{Cleanup, Session, SessionOptions};
+pub use streams::{StreamError, StreamEvent, StreamMember, StreamOptions, StreamPage, StreamStart};
 pub use vatwork_api::{ClientConfig, ConfigError, ShardRoute, Topology};
 // The types that an application must name, so that it needs no other Vatwork crate.
 pub use vatwork_abi::{

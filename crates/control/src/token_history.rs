@@ -81,7 +81,7 @@ impl TokenHistory {
         TokenRecord { label, grant, .. }: &TokenRecord,
     ) -> BTreeSet<String> {
         let prefix = format!("label={label:?} grant=Roots");
-        let (Some(text), Grant::Roots(names)) = (self.description.strip_prefix(&prefix), grant)
+        let (Some(text), Some(names)) = (self.description.strip_prefix(&prefix), grant.get_roots())
         else {
             return BTreeSet::new();
         };
@@ -89,8 +89,10 @@ impl TokenHistory {
     }
 }
 
-/// The text is stored, and must equal that in the audit records of format version 1.
+/// The text is stored, and must equal that in the audit records of format version 1. It omits a
+/// consumer's streams: the cluster stores nothing for them, so a rotation can add or remove any.
 pub fn describe_token(label: &str, grant: &Grant) -> String {
+    let grant = grant.get_roots().cloned().map_or_else(|| grant.clone(), Grant::Roots);
     format!("label={label:?} grant={grant:?}")
 }
 

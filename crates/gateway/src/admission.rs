@@ -112,6 +112,9 @@ pub(crate) fn admit_request(
             let message = "only a node can send this request".into();
             return Err(RequestError::PermissionDenied { message });
         }
+        RequestBody::Shard(_, ShardRequest::ReadStream(read)) => {
+            caller.check_stream(&read.stream)?
+        }
         _ if !caller.can_use_sessions() => {
             if !caller.get_principal_for(&body).is_operator {
                 let message = caller.describe_refusal(&body);

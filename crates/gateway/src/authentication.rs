@@ -102,6 +102,10 @@ impl Caller {
                 self.is_key_holder()
                     && matches!(body, RequestBody::Control(request) if is_recovery(request))
             }
+            Grant::Consumer(_) => matches!(
+                body,
+                RequestBody::Shard(_, ShardRequest::ReadStream(read)) if self.grant.can_read_stream(&read.stream)
+            ),
             Grant::Viewer => is_inspection(body) && !reads_state(body),
             Grant::StateViewer => is_inspection(body),
             Grant::Release(_) => is_release(body),
@@ -128,11 +132,22 @@ impl Caller {
     pub fn check_name(&self, name: &str) -> Result<(), RequestError> {
         match &self.grant {
             grant if grant.is_operator() => Ok(()),
-            Grant::Roots(names) if names.contains(name) => Ok(()),
+            grant if grant.get_roots().is_some_and(|names| names.contains(name)) => Ok(()),
             _ => Err(RequestError::PermissionDenied {
                 message: format!("the token does not grant name={:?}", format!("{name:.128}")),
             }),
         }
+    }
+
+    /// The refusal does not depend on whether the stream exists.
+    pub fn check_stream(&self, name: &str) -> Result<(), RequestError> {
+        if self.grant.can_read_stream(name) {
+            return Ok(());
+        }
+        let name = format!("{name:.128}");
+        let message =
+            format!("the token does not grant stream={name:?}; see `token create --stream`");
+        Err(RequestError::PermissionDenied { message })
     }
 }
 

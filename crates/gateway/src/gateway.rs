@@ -169,6 +169,15 @@ impl Gateway {
         caller.check_expiry().map(|()| caller)
     }
 
+    /// Fails if the token has been revoked or has expired since it was authenticated.
+    pub(crate) fn check_caller(&self, caller: &Caller) -> Result<(), Status> {
+        let map = self.0.tables.lock().map.clone().unwrap_or_default();
+        caller.check_expiry()?;
+        is_valid_token(&map, caller.principal.token)
+            .then_some(())
+            .ok_or_else(describe_invalid_token)
+    }
+
     /// Returns the new connection's ID.
     pub(crate) fn open_outbox(&self, token: TokenId, holder: Holder) -> u64 {
         let mut tables = self.0.tables.lock();

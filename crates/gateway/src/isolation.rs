@@ -76,7 +76,7 @@ impl Gateway {
     }
 
     /// Returns once a request that arrived at `start_time` should stop waiting for its answer.
-    async fn wait_for_isolation(&self, start_time: Instant) {
+    pub(crate) async fn wait_for_isolation(&self, start_time: Instant) {
         let mut isolation = self.0.isolation.subscribe();
         let deadline = start_time + PARTIAL_ISOLATION_TIMEOUT;
         loop {
@@ -99,7 +99,7 @@ impl Gateway {
         (*self.0.isolation.borrow() != Isolation::None).then(|| self.format_isolation_message())
     }
 
-    fn format_isolation_message(&self) -> String {
+    pub(crate) fn format_isolation_message(&self) -> String {
         format!("node={} is cut off from most of its peers; use another node", self.0.node)
     }
 }

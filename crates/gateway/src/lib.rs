@@ -27,6 +27,7 @@ mod rollout_previews;
 mod server;
 mod shutdown;
 mod stalls;
+mod streams;
 
 pub use authentication::Inspector;
 pub use backend::{Backend, IngressPermit, RequestBatch};

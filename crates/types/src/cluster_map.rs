@@ -84,9 +84,8 @@ impl ClusterMap {
     /// Whether the costly requests of `token` are paced, because its grant must not let it disturb
     /// other clients. An operator can suspend any component anyway.
     pub fn is_rate_limited(&self, token: TokenId) -> bool {
-        self.tokens.get(&token).is_some_and(|record| {
-            !record.grant.is_operator() && !matches!(record.grant, Grant::Roots(_))
-        })
+        (self.tokens.get(&token))
+            .is_some_and(|record| !record.grant.is_operator() && record.grant.get_roots().is_none())
     }
 
     pub fn has_token_expired(&self, token: TokenId, unix_time_us: u64) -> bool {
@@ -250,6 +249,8 @@ pub enum Grant {
     /// Like `Operator`, but the audit log omits its calls to components, which saves about 50 µs and 300 bytes
     /// for each. It is for load tests and older applications. See `journal/design/least-authority.md`.
     UnauditedOperator,
+    /// Like `Roots`, and reading streams.
+    Consumer(ConsumerScope),
 }
 
 impl Grant {
@@ -257,10 +258,29 @@ impl Grant {
         matches!(self, Self::Operator | Self::UnauditedOperator)
     }
 
-    /// A grant without roots is that of a monitoring token.
-    pub fn has_sessions(&self) -> bool {
-        self.is_operator() || matches!(self, Self::Roots(names) if !names.is_empty())
+    /// `None` unless this is an application's or a monitoring token's grant.
+    pub fn get_roots(&self) -> Option<&BTreeSet<String>> {
+        match self {
+            Self::Roots(roots) | Self::Consumer(ConsumerScope { roots, .. }) => Some(roots),
+            _ => None,
+        }
     }
+
+    pub fn has_sessions(&self) -> bool {
+        self.is_operator() || self.get_roots().is_some_and(|names| !names.is_empty())
+    }
+
+    pub fn can_read_stream(&self, name: &str) -> bool {
+        self.is_operator() || matches!(self, Self::Consumer(scope) if scope.streams.contains(name))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConsumerScope {
+    pub streams: BTreeSet<String>,
+    #[serde(default)]
+    pub roots: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

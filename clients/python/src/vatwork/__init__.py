@@ -8,6 +8,7 @@ from vatwork.pending import Pending
 from vatwork.pool import FollowedRoot, SessionPool
 from vatwork.reference import Reference
 from vatwork.session import Session
+from vatwork.streams import StreamEvent, StreamPage
 
 __all__ = [
     "Client",
@@ -18,5 +19,7 @@ __all__ = [
     "Reference",
     "Session",
     "SessionPool",
+    "StreamEvent",
+    "StreamPage",
     "errors",
 ]

@@ -11,6 +11,7 @@ from typing import cast
 
 from vatwork._connections import Connections
 from vatwork._dispatcher import Dispatcher, Submission, copy_error
+from vatwork._page_reads import PageRead, PageReads
 from vatwork._stream import StreamEvent
 from vatwork._waiters import Waiters
 from vatwork.config import ClientConfig
@@ -22,7 +23,7 @@ from vatwork.v1.session_pb2 import AllocatedId
 MAINTENANCE_INTERVAL_S = 0.25
 CLOSING_TIMEOUT_S = 2.0
 
-Event = Submission | StreamEvent | None
+Event = Submission | PageRead | StreamEvent | None
 
 
 class Driver:
@@ -39,6 +40,7 @@ class Driver:
         self._process_id = os.getpid()
         self._dispatcher = Dispatcher()
         self._events: SimpleQueue[Event] = SimpleQueue()
+        self._page_reads = PageReads(lambda: self._events.put(None))
         self._is_closing = self._has_stopped = False
         self._state_waiters = Waiters()
         self._final_error: VatworkError | None = None
@@ -68,7 +70,7 @@ class Driver:
             error.is_outcome_unknown = False
             raise error
 
-    def submit_request(self, submission: Submission) -> None:
+    def submit_request(self, submission: Submission | PageRead) -> None:
         self.check_process()
         if self._final_error is None:
             self._events.put(submission)
@@ -108,9 +110,10 @@ class Driver:
             self._connections.close()
             # In submission order, so that a session's `close` fails after its earlier commands.
             self._dispatcher.fail_submissions(final_error)
+            self._page_reads.fail_reads(final_error)
             self._final_error = final_error
             for event in self._take_events(0):
-                if isinstance(event, Submission):
+                if isinstance(event, Submission | PageRead):
                     event.set_error(final_error)
             self._has_stopped = True
             self._state_waiters.wake_ready()
@@ -127,6 +130,8 @@ class Driver:
             for event in self._take_events(max(0, deadline - now)):
                 if isinstance(event, Submission):
                     self._dispatcher.add_submission(event)
+                elif isinstance(event, PageRead):
+                    self._page_reads.add_read(event)
                 elif event is not None:
                     self._handle_stream_event(event, time.monotonic())
 
@@ -137,7 +142,9 @@ class Driver:
             byte_count = stream.send_requests(dispatcher.take_requests(now))
             connections.liveness.record_requests(now, byte_count)
             deadline = dispatcher.get_deadline(now)
-        poll_time = connections.poll(now, dispatcher.is_stalled(now), dispatcher.is_waiting())
+        is_stalled = self._page_reads.poll(stream) or dispatcher.is_stalled(now)
+        is_waiting = dispatcher.is_waiting() or self._page_reads.is_waiting()
+        poll_time = connections.poll(now, is_stalled, is_waiting)
         if stream is not connections.active:
             dispatcher.handle_stream_loss(now)
             return now

@@ -10,6 +10,7 @@ import grpc
 from vatwork.config import ClientConfig
 from vatwork.errors import ClientClosedError, UnauthenticatedError, UnreachableError, VatworkError
 from vatwork.v1.gateway_pb2 import ClientFrame, Request, ServerFrame, Topology
+from vatwork.v1.stream_pb2 import ReadStreamRequest, ReadStreamResponse
 from vatwork.v1.value_pb2 import Empty
 
 SERVICE_PATH = "/vatwork.v1.Gateway"
@@ -82,6 +83,14 @@ class Stream:
         if frame.requests:
             self._frames.put(frame)
         return byte_count
+
+    def read_page(self, request: ReadStreamRequest) -> "grpc.Future[ReadStreamResponse]":
+        read_stream = self._channel.unary_unary(
+            f"{SERVICE_PATH}/ReadStream",
+            ReadStreamRequest.SerializeToString,
+            ReadStreamResponse.FromString,
+        )
+        return read_stream.future(request, metadata=self._metadata)
 
     def close(self) -> None:
         self._frames.put(None)

@@ -11,11 +11,19 @@ from vatwork._codec import SINGLE_USE_KEY_PREFIX, check_key
 from vatwork._dispatcher import Submission
 from vatwork._driver import Driver
 from vatwork._names import CONTROL_SHARD, find_other_shards, parse_component_id, resolve_name
+from vatwork._page_reads import PageRead
 from vatwork._window import ClientBudget, Windows
 from vatwork.config import ClientConfig
-from vatwork.errors import EncodeError
+from vatwork.errors import EncodeError, UnreachableError
 from vatwork.pending import Steps
 from vatwork.session import Session
+from vatwork.streams import (
+    MAX_PAGE_EVENT_COUNT,
+    StreamPage,
+    StreamStart,
+    decode_response,
+    encode_request,
+)
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
 from vatwork.v1.session_pb2 import KeyCheck, OpenSession, SessionRequest, TakeOver
 
@@ -109,6 +117,59 @@ class Client:
             return (yield from self._request_generation(name))[:2]
 
         return self._driver.run_operation(request_generation())
+
+    def read_stream(
+        self,
+        name: str,
+        cursor: str | None = None,
+        *,
+        start: StreamStart = "oldest",
+        wait_s: float = 0,
+        limit: int = MAX_PAGE_EVENT_COUNT,
+        only_backed_up: bool = False,
+        skips_expired: bool = False,
+        allows_rewind: bool = False,
+        member: tuple[int, int] | None = None,
+    ) -> StreamPage:
+        """Returns up to `limit` events after `cursor`, and waits up to `wait_s` for the first.
+
+        `start` applies without a cursor. `only_backed_up` withholds the events that the continuous
+        backup lacks. `skips_expired` continues after `CursorExpiredError`, and `allows_rewind`
+        after `CursorInvalidatedError`. `member` is `(index, count)`, to divide the stream.
+        """
+        options = (start, wait_s, limit, only_backed_up, skips_expired, allows_rewind, member)
+        read = PageRead(encode_request(name, cursor, *options))
+        timeout_s = wait_s + self._driver.timeout_s
+        try:
+            self._driver.submit_request(read)
+            if not read.waiters.wait_until(read.has_outcome, timeout_s):
+                raise UnreachableError(f"no node has answered the read within {timeout_s=}")
+        finally:
+            read.is_abandoned = True
+        return decode_response(read.get_response())
+
+    async def read_stream_async(
+        self,
+        name: str,
+        cursor: str | None = None,
+        *,
+        start: StreamStart = "oldest",
+        wait_s: float = 0,
+        limit: int = MAX_PAGE_EVENT_COUNT,
+        only_backed_up: bool = False,
+        skips_expired: bool = False,
+        allows_rewind: bool = False,
+        member: tuple[int, int] | None = None,
+    ) -> StreamPage:
+        """Like `read_stream`, but without a timeout. Cancelling it loses no event."""
+        options = (start, wait_s, limit, only_backed_up, skips_expired, allows_rewind, member)
+        read = PageRead(encode_request(name, cursor, *options))
+        try:
+            self._driver.submit_request(read)
+            await read
+        finally:
+            read.is_abandoned = True
+        return decode_response(read.get_response())
 
     def close(self) -> None:
         """Fails every unanswered request. Sessions that are still open remain until they expire."""

@@ -117,6 +117,18 @@ class PermissionDeniedError(RefusedError):
     """The token does not grant the request."""
 
 
+class InvalidCursorError(RefusedError):
+    """The cursor is damaged, or belongs to another stream or member."""
+
+
+class CursorInvalidatedError(RefusedError):
+    """The cursor follows events that this cluster lacks, as after a restore."""
+
+
+class CursorExpiredError(RefusedError):
+    """Events after the cursor are no longer retained. `skips_expired` continues without them."""
+
+
 class UnknownSessionError(VatworkError):
     """The session has expired or is closed. The outcome of a call in flight is unknown."""
 

@@ -18,8 +18,8 @@ mod render;
 pub use parse::parse_json;
 pub use render::{JsonReason, JsonRejection};
 use vatwork_abi::limits::MAX_BODY_BYTES;
-pub use vatwork_layouts::json::JsonBody;
 use vatwork_layouts::json::{BASE64, BYTES_MARKER, FLOAT_MARKER, MAP_MARKER, REFERENCE_MARKER};
+pub use vatwork_layouts::json::{InvalidBody, JsonBody};
 
 /// Largest JSON document. It is large enough for the base64 form of the largest body.
 pub const MAX_JSON_BYTES: usize = 2 * MAX_BODY_BYTES;

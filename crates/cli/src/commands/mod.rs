@@ -21,6 +21,7 @@ mod node;
 mod project;
 mod rollout;
 mod session;
+mod stream;
 mod tag;
 mod token;
 mod trace;
@@ -73,6 +74,9 @@ pub enum Command {
     Queue(contents::Arguments),
     /// Print a component's log
     Logs(logs::Arguments),
+    /// Read the events that components append to a stream
+    #[command(subcommand)]
+    Stream(stream::Command),
     /// Follow one call across components: its log records, dead letters and pending handlers
     Trace(trace::Arguments),
     /// List, redeliver or discard a component's failed one-way messages
@@ -130,6 +134,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::State(arguments) => contents::run_state(arguments),
         Command::Queue(arguments) => contents::run_queue(arguments),
         Command::Logs(arguments) => logs::run(arguments),
+        Command::Stream(command) => stream::run(command),
         Command::Trace(arguments) => trace::run(arguments),
         Command::DeadLetters(arguments) => dead_letters::run(arguments),
         Command::Token(arguments) => token::run(arguments),

@@ -14,7 +14,7 @@ use vatwork_client::{Client, ClientConfig, Error, Operator, TokenSummary};
 use vatwork_node::{NodeConfig, NodeSettings, load_recovery_token};
 use vatwork_types::{
     TokenId,
-    cluster_map::{ClusterMap, Grant, ReleaseScope},
+    cluster_map::{ClusterMap, ConsumerScope, Grant, ReleaseScope},
     control::ClientChoice,
     recovery::{LEASE_WAIT_DURATION, LeaseQuorums},
     request::RequestError,
@@ -61,7 +61,7 @@ struct NewTokenArguments {
     /// Identifies the token's holder in the audit log
     label: String,
     /// Share the sessions and idempotency keys of this token, which must have the same label and
-    /// grant, or fewer roots. It can be valid, revoked or in a restored backup, and is not revoked
+    /// grant, or fewer roots; streams can differ. It can be valid, revoked or in a restored backup, and is not revoked
     /// by this command
     #[arg(long, value_name = "ID")]
     replaces: Option<u64>,
@@ -103,11 +103,17 @@ pub struct RecoverArguments {
 }
 
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
+#[group(required = true, multiple = true)]
+#[command(group = clap::ArgGroup::new("role")
+    .args(["operator", "viewer", "backup", "monitoring", "release"])
+    .conflicts_with_all(["roots", "streams"]))]
 struct GrantArguments {
     /// Grant the root object of the component with this name; may be repeated
     #[arg(long = "root", value_name = "NAME")]
     roots: Vec<String>,
+    /// Grant reading the stream with this name; may be repeated, and combined with --root
+    #[arg(long = "stream", value_name = "NAME")]
+    streams: Vec<String>,
     /// Grant everything
     #[arg(long)]
     operator: bool,
@@ -165,6 +171,10 @@ impl GrantArguments {
             Self { operator: true, .. } => Grant::Operator,
             Self { viewer: true, .. } => Grant::Viewer,
             Self { backup: true, .. } => Grant::Backup,
+            Self { roots, streams, .. } if !streams.is_empty() => Grant::Consumer(ConsumerScope {
+                streams: streams.iter().cloned().collect(),
+                roots: roots.iter().cloned().collect(),
+            }),
             Self { roots, .. } => Grant::Roots(roots.iter().cloned().collect()),
         })
     }
@@ -344,6 +354,12 @@ fn describe_grant(grant: &Grant) -> String {
                 "release: {}",
                 format_list(labels.chain(tags.iter().map(|tag| format!("tag {tag}"))))
             )
+        }
+        Grant::Consumer(ConsumerScope { streams, roots }) if roots.is_empty() => {
+            format!("streams: {}", format_list(streams))
+        }
+        Grant::Consumer(ConsumerScope { streams, roots }) => {
+            format!("roots: {}; streams: {}", format_list(roots), format_list(streams))
         }
         Grant::Roots(names) if names.is_empty() => "monitoring".to_owned(),
         Grant::Roots(names) => format!("roots: {}", format_list(names)),

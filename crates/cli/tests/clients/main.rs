@@ -29,5 +29,6 @@ mod releases;
 mod resource_bounds;
 mod rollouts;
 mod sessions;
+mod streams;
 mod strict_input;
 mod support;

@@ -37,6 +37,7 @@ use crate::{
     Error,
     name_table::NameLease,
     reply::{Reply, ReplySender},
+    streams::POLL_WAIT,
     window::Permit,
 };
 
@@ -115,6 +116,8 @@ enum QueueKind {
     /// An import can wait for the control group or another shard, and has no order with its
     /// session's other requests.
     Imports(SessionId),
+    /// The leader holds these for up to [`POLL_WAIT`], which must not count as a lack of progress.
+    StreamPolls,
 }
 
 pub(crate) struct Dispatcher {
@@ -318,7 +321,8 @@ impl Dispatcher {
         let mut silent_nodes = Vec::new();
         for (key, queue) in &mut self.queues {
             if let Some(node) = queue.node {
-                if queue.check_timeouts(now, self.connections.slow_link.get_duration(now)) {
+                let wait = if key.1 == QueueKind::StreamPolls { POLL_WAIT } else { Duration::ZERO };
+                if queue.check_timeouts(now, wait + self.connections.slow_link.get_duration(now)) {
                     self.routes.avoid_node(key.0, node);
                 }
                 if !self.connections.check_liveness(now, node) && !silent_nodes.contains(&node) {
@@ -367,6 +371,11 @@ fn get_queue_key(request: &ClientRequest) -> QueueKey {
         }
         ClientRequest::Routed(RequestBody::Shard(_, ShardRequest::Session { session, .. }))
         | ClientRequest::CheckKey { session, .. } => (session.shard, QueueKind::Session(*session)),
+        ClientRequest::Routed(RequestBody::Shard(shard, ShardRequest::ReadStream(read)))
+            if read.max_wait_ms > 0 =>
+        {
+            (*shard, QueueKind::StreamPolls)
+        }
         ClientRequest::Routed(body) => (body.get_shard(), QueueKind::Sessionless),
     }
 }

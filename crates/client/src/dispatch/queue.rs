@@ -498,14 +498,14 @@ impl RequestQueue {
     }
 
     /// Queues the fetches that are due. Returns whether the requests in flight have timed out.
-    pub fn check_timeouts(&mut self, now: Instant, slow_link_allowance: Duration) -> bool {
+    pub fn check_timeouts(&mut self, now: Instant, allowance: Duration) -> bool {
         if self.refetch_schedule.first().is_some_and(|(refetch_at, _)| *refetch_at < now) {
             let later_schedule = self.refetch_schedule.split_off(&(now, 0));
             let due_schedule = mem::replace(&mut self.refetch_schedule, later_schedule);
             self.queue_fetches(due_schedule);
         }
         let deadline = self.progress_at
-            + slow_link_allowance
+            + allowance
             + compute_backoff(MIN_ACK_TIMEOUT, self.failure_count / 3, MAX_ACK_TIMEOUT);
         if self.lanes.count_all_in_flight() == 0
             || now < deadline

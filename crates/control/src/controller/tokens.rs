@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 
 use vatwork_types::{
     ClientId, TokenId,
-    abi::limits::MAX_IDENTIFIER_BYTES,
+    abi::{check_stream_name, limits::MAX_IDENTIFIER_BYTES},
     backup::ArchivedToken,
-    cluster_map::{Grant, ReleaseScope, TokenRecord},
+    cluster_map::{ConsumerScope, Grant, ReleaseScope, TokenRecord},
     control::ClientChoice,
     request::RequestError,
 };
@@ -50,6 +50,9 @@ impl Controller {
             let client = self.choose_client(token, &record, choice)?;
             let description = describe_token(&record.label, &record.grant);
             let mut action = format!("create token={token} {description}");
+            if let Grant::Consumer(ConsumerScope { streams, .. }) = &record.grant {
+                action += &format!(" streams={streams:?}");
+            }
             if client != ClientId(token.0) {
                 action += &format!(" client={client}");
                 self.map.token_clients.insert(token, client);
@@ -232,6 +235,17 @@ fn check_token_record(record: &TokenRecord) -> Result<(), RequestError> {
     check_length("label", &record.label, MAX_IDENTIFIER_BYTES)?;
     match &record.grant {
         Grant::Roots(names) => check_granted_names("name", names.iter()),
+        Grant::Consumer(ConsumerScope { streams, .. }) if streams.is_empty() => {
+            Err(RequestError::Invalid {
+                message: "a consumer grant needs at least one stream".to_owned(),
+            })
+        }
+        Grant::Consumer(ConsumerScope { streams, roots }) => {
+            check_granted_names("stream", streams.iter())?;
+            (streams.iter().try_for_each(|name| check_stream_name(name)))
+                .map_err(|message| RequestError::Invalid { message })?;
+            check_granted_names("name", roots.iter())
+        }
         Grant::Release(ReleaseScope { labels, .. }) if labels.is_empty() => {
             Err(RequestError::Invalid {
                 message: "a release grant needs at least one label".to_owned(),

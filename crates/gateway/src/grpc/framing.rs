@@ -16,7 +16,7 @@ use hyper::body::Frame;
 use prost::Message;
 use tokio::time::timeout;
 use tonic::Status;
-use vatwork_api::{MAX_FRAME_BYTES, proto};
+use vatwork_api::MAX_FRAME_BYTES;
 
 use crate::{
     budget::{Budget, Holder, Lease},
@@ -53,10 +53,10 @@ impl MessageReader {
     }
 
     /// Reads a unary request to its end, so that the response does not reset its stream.
-    pub async fn read_empty_request(mut self) -> Result<(), Status> {
+    pub async fn read_only_message<M: Message + Default>(mut self) -> Result<M, Status> {
         apply_timeout(async {
-            match (self.read_message::<proto::Empty>().await?, self.fill_chunk().await?) {
-                (Some(_), false) => Ok(()),
+            match (self.read_message().await?, self.fill_chunk().await?) {
+                (Some(message), false) => Ok(message),
                 _ => Err(Status::internal("expected exactly one request message")),
             }
         })
@@ -153,6 +153,7 @@ mod tests {
     use std::{sync::Arc, time::Duration};
 
     use futures::FutureExt;
+    use vatwork_api::proto;
 
     use super::*;
     use crate::budget::{Owner, Share};

@@ -1,6 +1,7 @@
 //! The methods of the gRPC service.
 
 mod framing;
+mod streams;
 
 use std::sync::Arc;
 
@@ -30,12 +31,17 @@ impl Gateway {
                 Ok(create_response(frames.map_ok(proto::ServerFrame::from)))
             }
             "GetTopology" => {
-                reader.read_empty_request().await?;
+                reader.read_only_message::<proto::Empty>().await?;
                 Ok(create_response(stream::iter([Ok(self.describe_topology(&caller))])))
             }
             "GetNodeStatus" => {
-                reader.read_empty_request().await?;
+                reader.read_only_message::<proto::Empty>().await?;
                 Ok(create_response(stream::iter([Ok(self.describe_node(&caller).await?)])))
+            }
+            "ReadStream" => {
+                let request = reader.read_only_message().await?;
+                let response = self.answer_stream_read(&caller, request).await?;
+                Ok(create_response(stream::iter([Ok(response)])))
             }
             _ => Err(Status::unimplemented(format!("unknown method={method:.128}"))),
         }

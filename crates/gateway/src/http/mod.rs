@@ -10,6 +10,7 @@ mod operations;
 mod predecessors;
 mod rollouts;
 mod sessions;
+mod streams;
 mod submitted_command;
 mod targets;
 mod unchecked_keys;
@@ -53,6 +54,7 @@ pub(crate) fn build_router(gateway: Gateway) -> Router {
         .route("/v1/sessions", post(sessions::open_session))
         .route(&format!("{reference_path}/call/{{method}}"), post(sessions::invoke_method::<false>))
         .route(&format!("{reference_path}/send/{{method}}"), post(sessions::invoke_method::<true>))
+        .route("/v1/streams/{name}/read", post(streams::read_stream))
         .merge(rollouts::build_routes())
         .merge(operations::build_routes())
         .route_layer(from_fn_with_state(gateway.clone(), refuse_while_cut_off))
