@@ -141,6 +141,7 @@ open bugs.
 - [Shared values and bulk data](design/shared-values.md)
 - [Shortening CI without dropping a test](design/short-ci.md)
 - [Simulating whole clusters](design/simulation.md)
+- [Several sites](design/sites.md)
 - [Reading state, and skipping a poison event](design/skipping.md)
 - [Lazy appends to the third replica](design/spare-voters.md)
 - [Where a spawn without a hint runs](design/spawn-placement.md)

@@ -41,6 +41,7 @@ pub(crate) enum MapChange {
     DrainingShard(ShardId, bool),
     ActiveRollout(RolloutId, bool),
     ModuleTag(String, Option<ModuleHash>),
+    PrimaryDomain(Option<String>),
 }
 
 impl MapChange {
@@ -86,6 +87,7 @@ impl MapChange {
                 set_member(&mut map.active_rollouts, rollout, is_member)
             }
             Self::ModuleTag(tag, module) => set_entry(&mut map.module_tags, tag, module),
+            Self::PrimaryDomain(domain) => map.primary_domain = domain,
             Self::PendingRecovery(shard, recovery) => {
                 set_entry(&mut map.pending_recoveries, shard, recovery)
             }
@@ -159,6 +161,10 @@ impl MapDelta {
                 MapChange::ActiveRollout,
             ))
             .chain(diff_entries(&base.module_tags, &next.module_tags, MapChange::ModuleTag))
+            .chain(
+                (next.primary_domain != base.primary_domain)
+                    .then(|| MapChange::PrimaryDomain(next.primary_domain.clone())),
+            )
             .collect();
         Self { base_version: base.version, changes }
     }

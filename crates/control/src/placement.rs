@@ -58,6 +58,8 @@ pub struct NodeLoad {
     pub incoming_move_count: usize,
     /// Neither down nor draining.
     pub is_eligible: bool,
+    /// In a failure domain other than the primary one, which has an eligible node.
+    pub is_secondary: bool,
     /// Without the control group.
     pub led_shard_count: usize,
     pub has_dedicated_replica: bool,
@@ -66,24 +68,39 @@ pub struct NodeLoad {
     peers: BTreeSet<NodeId>,
 }
 
+/// Orders the failure domains for one replica. No move except a repair raises it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DomainCost {
+    /// The group's other members in the same domain.
+    conflict_count: usize,
+    is_secondary: bool,
+}
+
 pub struct ClusterLoad {
     pub nodes: BTreeMap<NodeId, NodeLoad>,
-    /// The failure domains that have an eligible node.
-    eligible_domain_count: usize,
+    /// The eligible nodes of each failure domain, by its index.
+    eligible_nodes: BTreeMap<usize, Vec<NodeId>>,
 }
 
 impl ClusterLoad {
     pub fn from_map(map: &ClusterMap, rates: &DeliveryRates) -> Self {
         let mut domain_indexes = BTreeMap::new();
-        let mut eligible_domains = BTreeSet::new();
+        let mut eligible_nodes = BTreeMap::<_, Vec<_>>::new();
         let mut nodes = BTreeMap::new();
         for (index, (node, descriptor)) in map.nodes.iter().enumerate() {
             let domain_index = *domain_indexes.entry(&descriptor.failure_domain).or_insert(index);
             let is_eligible = !map.down_nodes.contains(node) && !map.draining_nodes.contains(node);
-            eligible_domains.extend(is_eligible.then_some(domain_index));
+            if is_eligible {
+                eligible_nodes.entry(domain_index).or_default().push(*node);
+            }
             nodes.insert(*node, NodeLoad { is_eligible, domain_index, ..NodeLoad::default() });
         }
-        let mut load = Self { nodes, eligible_domain_count: eligible_domains.len() };
+        if eligible_nodes.values().any(|nodes| map.is_in_primary_domain(nodes[0])) {
+            for (&node, load) in &mut nodes {
+                load.is_secondary = !map.is_in_primary_domain(node);
+            }
+        }
+        let mut load = Self { nodes, eligible_nodes };
         for (&shard, placement) in &map.shards {
             load.add_placement(placement, get_shard_weight(shard, placement, rates));
         }
@@ -108,17 +125,23 @@ impl ClusterLoad {
         }
     }
 
-    /// How many of `members` share the failure domain of `node`.
-    pub fn count_domain_conflicts(&self, node: NodeId, members: &BTreeSet<NodeId>) -> usize {
-        let domain_index = self.nodes[&node].domain_index;
-        members.iter().filter(|member| self.nodes[member].domain_index == domain_index).count()
+    /// The cost of a replica on `node` beside the other `members`.
+    pub fn get_domain_cost(&self, node: NodeId, members: &BTreeSet<NodeId>) -> DomainCost {
+        let NodeLoad { domain_index, is_secondary, .. } = self.nodes[&node];
+        let others = members.iter().filter(|&&member| member != node);
+        let conflict_count =
+            others.filter(|member| self.nodes[member].domain_index == domain_index).count();
+        DomainCost { conflict_count, is_secondary }
     }
 
-    /// Whether `members` span as many failure domains as the cluster allows.
+    /// Whether no move of one of `members` to another failure domain lowers its cost. Five members
+    /// in three domains are then 2 + 2 + 1, with two in the primary domain.
     pub fn is_spread(&self, members: &BTreeSet<NodeId>) -> bool {
-        let domains: BTreeSet<_> =
-            members.iter().map(|node| self.nodes[node].domain_index).collect();
-        domains.len() >= members.len().min(self.eligible_domain_count)
+        let max_cost = members.iter().map(|&node| self.get_domain_cost(node, members)).max();
+        let mut spare_nodes = (self.eligible_nodes.values())
+            .filter_map(|nodes| nodes.iter().find(|node| !members.contains(node)));
+        max_cost == Some(DomainCost::default())
+            || spare_nodes.all(|&node| Some(self.get_domain_cost(node, members)) >= max_cost)
     }
 
     /// Chooses a node to add to `members`: by `has_failed_link`, then by failure domain, then by load,
@@ -134,7 +157,7 @@ impl ClusterLoad {
             .min_by_key(|(node, load)| {
                 (
                     has_failed_link(**node),
-                    self.count_domain_conflicts(**node, members),
+                    self.get_domain_cost(**node, members),
                     load.weight.get_total() / BASE_WEIGHT,
                     members.difference(&load.peers).count(),
                     load.weight.get_total(),
@@ -143,7 +166,7 @@ impl ClusterLoad {
             .map(|(&node, _)| node)
     }
 
-    /// Chooses the eligible candidate with the least leader load.
+    /// Chooses the eligible candidate with the least leader load, in the primary domain if possible.
     pub fn choose_leader<'a>(
         &self,
         candidates: impl IntoIterator<Item = &'a NodeId>,
@@ -154,6 +177,7 @@ impl ClusterLoad {
             let load = &self.nodes[node];
             // Ties go to the highest ID, because the control group starts on the lowest.
             (
+                load.is_secondary,
                 load.dedicated_leader_count,
                 load.weight.leader,
                 load.weight.replica,

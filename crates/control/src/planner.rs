@@ -61,6 +61,7 @@ impl<'a> Planner<'a> {
         self.find_change(|shard, placement| self.shrink_shard(shard, placement))
             .or_else(|| self.find_change(|shard, placement| self.repair_shard(shard, placement)))
             .or_else(|| self.redirect_blocked_move())
+            .or_else(|| self.find_change(|_, placement| self.choose_primary_leader(placement)))
             .or_else(|| self.find_change(|_, placement| self.spread_shard(placement)))
             .or_else(|| self.separate_control_group())
             .or_else(|| self.balance_replicas())
@@ -86,6 +87,9 @@ impl<'a> Planner<'a> {
         match shard == ShardId::CONTROL
             && self.has_extra_control_voters
             && count_nodes() >= CONTROL_REPLICA_COUNT
+            // Extra voters must not give one failure domain the majority.
+            && (self.map.can_tolerate_domain_loss(CONTROL_REPLICA_COUNT)
+                || !self.map.can_tolerate_domain_loss(self.map.replica_count as usize))
         {
             true => CONTROL_REPLICA_COUNT,
             false => self.map.replica_count as usize,
@@ -106,7 +110,7 @@ impl<'a> Planner<'a> {
             (
                 self.map.down_nodes.contains(&node),
                 !load.is_eligible,
-                self.load.count_domain_conflicts(node, &placement.replicas),
+                self.load.get_domain_cost(node, &placement.replicas),
                 node != placement.preferred_leader,
                 load.weight.get_total(),
             )
@@ -172,16 +176,41 @@ impl<'a> Planner<'a> {
         self.load.choose_replica(members, has_failed_link).filter(|&node| !has_failed_link(node))
     }
 
-    /// Moves a replica to a failure domain that the shard does not use.
+    /// Replaces a preferred leader outside the primary domain with a voter inside it.
+    fn choose_primary_leader(&self, placement: &ShardPlacement) -> Option<ShardPlacement> {
+        let is_secondary = |node| self.load.nodes[&node].is_secondary;
+        if !is_secondary(placement.preferred_leader)
+            || placement.is_forming()
+            || placement.is_moving()
+        {
+            return None;
+        }
+        let preferred_leader = self.choose_reachable_leader(placement)?;
+        (!is_secondary(preferred_leader))
+            .then(|| ShardPlacement { preferred_leader, ..placement.clone() })
+    }
+
+    fn choose_reachable_leader(&self, placement: &ShardPlacement) -> Option<NodeId> {
+        let replicas = placement.replicas.iter();
+        self.load.choose_leader(replicas.filter(|&&node| !self.has_failed_link(placement, node)))
+    }
+
+    /// Moves a replica to a failure domain that has fewer of them, or as many and is the primary one.
     fn spread_shard(&self, placement: &ShardPlacement) -> Option<ShardPlacement> {
         if self.load.is_spread(&placement.replicas) || !self.is_stable(placement) {
             return None;
         }
-        placement.replicas.iter().find_map(|&outgoing| {
+        let mut candidates = Vec::from_iter(placement.replicas.iter().copied());
+        candidates.sort_by_key(|&node| {
+            let cost = self.load.get_domain_cost(node, &placement.replicas);
+            let weight = self.load.nodes[&node].weight.get_total();
+            Reverse((cost, node != placement.preferred_leader, weight))
+        });
+        candidates.into_iter().find_map(|outgoing| {
             let members = exclude_node(&placement.replicas, Some(outgoing));
             let incoming = self.choose_reachable_replica(placement, &members)?;
-            let count_conflicts = |node| self.load.count_domain_conflicts(node, &members);
-            if count_conflicts(incoming) >= count_conflicts(outgoing) {
+            let get_cost = |node| self.load.get_domain_cost(node, &members);
+            if get_cost(incoming) >= get_cost(outgoing) {
                 return None;
             }
             self.create_move(placement, members, Some(incoming))
@@ -203,12 +232,12 @@ impl<'a> Planner<'a> {
         }
         placement.replicas.iter().rev().find_map(|&outgoing| {
             let members = exclude_node(&placement.replicas, Some(outgoing));
-            let count_conflicts = |node| self.load.count_domain_conflicts(node, &members);
+            let get_cost = |node| self.load.get_domain_cost(node, &members);
             let candidates = self.load.nodes.iter().filter(|&(&node, load)| {
                 load.is_eligible
                     && !placement.replicas.contains(&node)
                     && !self.has_failed_link(placement, node)
-                    && count_conflicts(node) <= count_conflicts(outgoing)
+                    && get_cost(node) <= get_cost(outgoing)
             });
             let (&incoming, _) = candidates
                 .take(MAX_BALANCING_CANDIDATE_COUNT)
@@ -219,19 +248,25 @@ impl<'a> Planner<'a> {
 
     fn balance_replicas(&self) -> Option<Change> {
         let get_node_weight = |node| self.load.nodes[&node].weight.get_total();
-        let eligible_nodes = self.load.nodes.values().filter(|load| load.is_eligible);
-        let least_weight = eligible_nodes.map(|load| load.weight.get_total()).min()?;
+        // Balancing moves no replica into or out of the primary domain.
+        let least_weights = [false, true].map(|is_secondary| {
+            let loads = self.load.nodes.values();
+            let loads = loads.filter(|load| load.is_eligible && load.is_secondary == is_secondary);
+            loads.map(|load| load.weight.get_total()).min().unwrap_or(u64::MAX)
+        });
         let mut candidates = Vec::new();
         for (shard, placement) in self.iter_balanceable_shards() {
-            let Weight { replica: weight, execution, .. } =
-                get_shard_weight(shard, placement, self.rates);
+            let Weight { replica, execution, .. } = get_shard_weight(shard, placement, self.rates);
             for &node in &placement.replicas {
-                let is_leader = node == placement.preferred_leader;
-                // Only `balance_leaders` moves execution, so the two cannot undo each other's moves.
+                let (load, is_leader) =
+                    (&self.load.nodes[&node], node == placement.preferred_leader);
+                // Execution moves here only if `balance_leaders` has no other candidate, so the two
+                // cannot undo each other's moves.
                 let is_movable = !is_leader
-                    || (execution == 0
-                        && !(self.load.nodes[&node].led_shard_count == 1
-                            && self.should_lead(node)));
+                    || ((execution == 0 || self.is_sole_primary_replica(placement, node))
+                        && !(load.led_shard_count == 1 && self.should_lead(node)));
+                let weight = replica + if is_leader { execution } else { 0 };
+                let least_weight = least_weights[usize::from(load.is_secondary)];
                 if is_movable && is_imbalanced(get_node_weight(node), least_weight, weight) {
                     candidates.push((
                         Reverse(get_node_weight(node)),
@@ -249,8 +284,8 @@ impl<'a> Planner<'a> {
             let placement = &self.map.shards[&shard];
             let members = exclude_node(&placement.replicas, Some(outgoing));
             let incoming = self.choose_reachable_replica(placement, &members)?;
-            let count_conflicts = |node| self.load.count_domain_conflicts(node, &members);
-            if count_conflicts(incoming) > count_conflicts(outgoing)
+            let get_cost = |node| self.load.get_domain_cost(node, &members);
+            if get_cost(incoming) > get_cost(outgoing)
                 || !is_imbalanced(get_node_weight(outgoing), get_node_weight(incoming), weight)
             {
                 return None;
@@ -259,12 +294,16 @@ impl<'a> Planner<'a> {
         })
     }
 
+    fn is_sole_primary_replica(&self, placement: &ShardPlacement, node: NodeId) -> bool {
+        let replicas = placement.replicas.iter();
+        replicas.filter(|&&replica| self.map.is_in_primary_domain(replica)).eq([&node])
+    }
+
     fn balance_leaders(&self) -> Option<Change> {
         let get_node_weight = |node| self.load.nodes[&node].weight.leader;
         self.iter_balanceable_shards().find_map(|(shard, placement)| {
-            let candidates =
-                placement.replicas.iter().filter(|&&node| !self.has_failed_link(placement, node));
-            let preferred_leader = self.load.choose_leader(candidates)?;
+            let preferred_leader = (self.choose_reachable_leader(placement))
+                .filter(|node| !self.load.nodes[node].is_secondary)?;
             let source_weight = get_node_weight(placement.preferred_leader);
             let weight = get_shard_weight(shard, placement, self.rates).leader;
             is_imbalanced(source_weight, get_node_weight(preferred_leader), weight)
@@ -275,7 +314,10 @@ impl<'a> Planner<'a> {
     /// Such a node gets a shard to lead, and no move of a replica takes its last. So the two cannot undo each other.
     fn should_lead(&self, node: NodeId) -> bool {
         let load = &self.load.nodes[&node];
-        self.map.placement.is_automatic() && load.is_eligible && !load.has_dedicated_replica
+        self.map.placement.is_automatic()
+            && load.is_eligible
+            && !load.is_secondary
+            && !load.has_dedicated_replica
     }
 
     /// Balancing cannot make a node a leader if no node that leads too much shares a shard with it. This moves the
@@ -291,12 +333,12 @@ impl<'a> Planner<'a> {
                 self.load.nodes[&outgoing].weight,
                 exclude_node(&placement.replicas, Some(outgoing)),
             );
-            let count_conflicts = |node| self.load.count_domain_conflicts(node, &members);
+            let get_cost = |node| self.load.get_domain_cost(node, &members);
             if !is_imbalanced(source.leader, 0, weight.leader)
                 || idle.weight.replica > source.replica + weight.replica
                 || members.contains(&incoming)
                 || self.has_failed_link(placement, incoming)
-                || count_conflicts(incoming) > count_conflicts(outgoing)
+                || get_cost(incoming) > get_cost(outgoing)
             {
                 return None;
             }

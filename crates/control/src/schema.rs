@@ -162,6 +162,7 @@ pub fn encode_element_suffix(change: &MapChange) -> Vec<u8> {
         MapChange::AutomaticPlacement(_) => (111, 0),
         MapChange::DrainingShard(shard, _) => (112, shard.0.into()),
         MapChange::ActiveRollout(rollout, _) => (121, rollout.0),
+        MapChange::PrimaryDomain(_) => (185, 0),
         MapChange::ModuleTag(tag, _) => return [&[122], tag.as_bytes()].concat(),
     };
     [&[kind][..], &id.to_be_bytes()].concat()

@@ -1,5 +1,5 @@
 //! Decides beforehand which follower takes over each shard of a lost node, so that no survivor gets
-//! them all. Every node computes the same result from the same map.
+//! them all and leadership stays in the primary domain. Every node computes the same result from the same map.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -15,24 +15,39 @@ pub fn get_leader_weight(placement: &ShardPlacement) -> usize {
     if placement.is_dedicated { DEDICATED_LEADER_WEIGHT } else { 1 }
 }
 
+fn iter_followers<'a>(
+    map: &'a ClusterMap,
+    placement: &'a ShardPlacement,
+) -> impl Iterator<Item = NodeId> + Clone {
+    let live_nodes = placement.replicas.difference(&map.down_nodes).copied();
+    live_nodes.filter(|&node| node != placement.preferred_leader)
+}
+
 /// Returns the successor of each preferred leader, except where any follower is as good as another.
 pub fn choose_successors(map: &ClusterMap) -> BTreeMap<ShardId, NodeId> {
     let mut led_shards = BTreeMap::<NodeId, Vec<_>>::new();
     let mut weights = BTreeMap::<NodeId, usize>::new();
-    for (&shard, placement) in map.shards.iter().filter(|(shard, _)| **shard != ShardId::CONTROL) {
+    let mut successors = BTreeMap::new();
+    for (&shard, placement) in &map.shards {
+        if shard == ShardId::CONTROL {
+            let successor =
+                iter_followers(map, placement).find(|&node| map.is_in_primary_domain(node));
+            successors.extend(successor.map(|node| (shard, node)));
+            continue;
+        }
         led_shards.entry(placement.preferred_leader).or_default().push((shard, placement));
         *weights.entry(placement.preferred_leader).or_default() += get_leader_weight(placement);
     }
-    let mut successors = BTreeMap::new();
-    for (leader, mut shards) in led_shards {
+    for mut shards in led_shards.into_values() {
         shards.sort_by_key(|(_, placement)| Reverse(get_leader_weight(placement)));
         let mut inherited_weights = BTreeMap::<NodeId, usize>::new();
         for &(shard, placement) in &shards {
             let get_weight = |node: &NodeId| {
-                weights.get(node).unwrap_or(&0) + inherited_weights.get(node).unwrap_or(&0)
+                let weight =
+                    weights.get(node).unwrap_or(&0) + inherited_weights.get(node).unwrap_or(&0);
+                (!map.is_in_primary_domain(*node), weight)
             };
-            let followers = placement.replicas.difference(&map.down_nodes).copied();
-            let mut followers = followers.filter(|&node| node != leader);
+            let mut followers = iter_followers(map, placement);
             let best = followers.clone().min_by_key(|node| (get_weight(node), node.0 ^ shard.0));
             let Some(best) = best else { continue };
             if shards.len() > 1 || followers.any(|node| get_weight(&node) > get_weight(&best)) {

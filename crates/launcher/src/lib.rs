@@ -14,5 +14,6 @@ mod rotation;
 
 pub use cluster::{ClusterOptions, LocalCluster};
 pub use disk::SavedDisk;
+pub use local_addresses::LOCAL_FAILURE_DOMAIN;
 pub use provisioning::{ClusterDirectory, ClusterShape, NodeSpecification};
 pub use readiness::AdmissionRequired;

@@ -15,6 +15,9 @@ use vatwork_types::NodeId;
 
 use crate::{ClusterDirectory, NodeSpecification};
 
+/// The failure domain of every node of a local cluster.
+pub const LOCAL_FAILURE_DOMAIN: &str = "localhost";
+
 pub(crate) struct AddressAllocator {
     host: String,
     used_addresses: BTreeSet<Address>,
@@ -49,7 +52,7 @@ impl AddressAllocator {
             id,
             peer_address: self.allocate_address()?,
             client_address: self.allocate_address()?,
-            failure_domain: "localhost".to_owned(),
+            failure_domain: LOCAL_FAILURE_DOMAIN.to_owned(),
         };
         let peer_listen_address = is_proxied.then(|| self.allocate_address()).transpose()?;
         Ok(NodeSpecification { member, peer_listen_address, client_listen_address: None })

@@ -36,6 +36,8 @@ pub(crate) struct Environment {
     pub ineligibility_deadlines: BTreeMap<NodeId, MonotonicTime>,
     /// The share of time that each node, this one included, has recently lost. Zeros are omitted.
     pub starvation_percents: BTreeMap<NodeId, u8>,
+    /// The nodes of the primary failure domain, if the cluster has one.
+    pub primary_nodes: BTreeSet<NodeId>,
     /// The share of time in which this node's machine has recently had work.
     pub machine_busy_percent: u8,
     pub messages: VecDeque<(NodeId, Message)>,
@@ -68,6 +70,7 @@ impl Environment {
             log: LogWriter::new(log),
             state,
             live_peers: BTreeMap::new(),
+            primary_nodes: BTreeSet::new(),
             suspected_peers: BTreeSet::new(),
             ineligibility_deadlines: BTreeMap::new(),
             starvation_percents: BTreeMap::new(),

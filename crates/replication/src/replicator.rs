@@ -181,6 +181,11 @@ impl Replicator {
         }
     }
 
+    /// Handovers prefer `nodes`, which are those of the primary failure domain.
+    pub fn set_primary_nodes(&mut self, nodes: BTreeSet<NodeId>) {
+        self.environment.primary_nodes = nodes;
+    }
+
     /// While `peer` is suspected, the replicas that it leads look for another leader.
     pub fn set_peer_suspicion(&mut self, peer: NodeId, is_suspected: bool) {
         if !is_suspected {

@@ -62,6 +62,9 @@ pub struct ClusterMap {
     pub module_tags: BTreeMap<String, ModuleHash>,
     #[serde(default)]
     pub placement: PlacementSettings,
+    /// The failure domain whose nodes lead every group while they can.
+    #[serde(default)]
+    pub primary_domain: Option<String>,
 }
 
 /// Where components may run.
@@ -113,9 +116,49 @@ impl ClusterMap {
 
     /// Whether a majority of the last reported membership of `placement` is up.
     pub fn has_quorum(&self, placement: &ShardPlacement) -> bool {
-        let members =
-            if placement.is_moving() { &placement.previous_replicas } else { &placement.replicas };
+        let members = placement.get_reported_members();
         2 * members.difference(&self.down_nodes).count() > members.len()
+    }
+
+    pub fn is_in_primary_domain(&self, node: NodeId) -> bool {
+        self.primary_domain.as_ref().is_some_and(|domain| {
+            self.nodes.get(&node).is_some_and(|descriptor| descriptor.failure_domain == *domain)
+        })
+    }
+
+    /// The usable nodes of each failure domain, although some may be down.
+    pub fn count_nodes_by_domain(&self) -> BTreeMap<&str, usize> {
+        let mut node_counts = BTreeMap::new();
+        for (node, descriptor) in &self.nodes {
+            if !self.draining_nodes.contains(node) {
+                *node_counts.entry(descriptor.failure_domain.as_str()).or_default() += 1;
+            }
+        }
+        node_counts
+    }
+
+    /// Whether the usable nodes can hold `voter_count` voters with a majority outside each failure domain.
+    pub fn can_tolerate_domain_loss(&self, voter_count: usize) -> bool {
+        let max_per_domain = voter_count.saturating_sub(1) / 2;
+        let node_counts = self.count_nodes_by_domain().into_values();
+        node_counts.map(|count| count.min(max_per_domain)).sum::<usize>() >= voter_count
+    }
+
+    /// For each failure domain, the groups that have a majority now and would lose it with that domain.
+    pub fn find_critical_domains(&self) -> BTreeMap<String, Vec<ShardId>> {
+        let mut critical_domains = BTreeMap::<_, Vec<_>>::new();
+        for (&shard, placement) in self.shards.iter().filter(|(_, row)| self.has_quorum(row)) {
+            let members = placement.get_reported_members();
+            let live_nodes = members.difference(&self.down_nodes);
+            let descriptors = live_nodes.filter_map(|node| self.nodes.get(node));
+            let domains = Vec::from_iter(descriptors.map(|node| &node.failure_domain));
+            for &domain in BTreeSet::from_iter(&domains) {
+                if 2 * domains.iter().filter(|other| **other != domain).count() <= members.len() {
+                    critical_domains.entry(domain.clone()).or_default().push(shard);
+                }
+            }
+        }
+        critical_domains
     }
 
     /// The shards that get the components for which none is chosen.
@@ -139,10 +182,7 @@ impl ClusterMap {
 
     /// The shards with fewer than `replica_count` members, apart from those being added.
     pub fn count_under_replicated_shards(&self) -> usize {
-        let sizes = self.shards.values().map(|placement| match placement.is_moving() {
-            true => placement.previous_replicas.len(),
-            false => placement.replicas.len(),
-        });
+        let sizes = self.shards.values().map(|placement| placement.get_reported_members().len());
         sizes.filter(|&size| size < self.replica_count as usize).count()
     }
 
@@ -199,6 +239,11 @@ impl ShardPlacement {
 
     pub fn is_moving(&self) -> bool {
         !self.previous_replicas.is_empty()
+    }
+
+    /// The last membership that the group is known to have reached.
+    pub fn get_reported_members(&self) -> &BTreeSet<NodeId> {
+        if self.is_moving() { &self.previous_replicas } else { &self.replicas }
     }
 
     pub fn contains_node(&self, node: NodeId) -> bool {

@@ -200,6 +200,11 @@ pub enum ControlRequest {
         tag: String,
         module: Option<ModuleHash>,
     },
+    /// Makes the nodes of the failure `domain` lead every group while they can. `None` ends the preference.
+    /// `NotFound` if no node is in `domain`.
+    SetPrimaryDomain {
+        domain: Option<String>,
+    },
 }
 
 /// A part of the cluster map that a later request can change back, or whose change can be refused
@@ -214,6 +219,7 @@ pub enum Setting {
     ShardState(ShardId),
     /// By [`ModuleHash::from_tag`].
     ModuleTag(ModuleHash),
+    PrimaryDomain,
 }
 
 impl ControlRequest {
@@ -222,6 +228,7 @@ impl ControlRequest {
             Self::HoldVersion { .. } => Some(Setting::VersionHold),
             Self::SetAutomaticPlacement { .. } => Some(Setting::AutomaticPlacement),
             Self::SetShardDraining { shard, .. } => Some(Setting::ShardState(shard)),
+            Self::SetPrimaryDomain { .. } => Some(Setting::PrimaryDomain),
             Self::SetReplicaCount { .. } => Some(Setting::ReplicaCount),
             Self::SetDraining { node, .. }
             | Self::RemoveNode { node }

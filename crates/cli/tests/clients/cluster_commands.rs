@@ -265,6 +265,20 @@ async fn command_retries_its_first_connection() {
 }
 
 #[test]
+fn primary_domain_is_set_shown_and_cleared() {
+    let cluster = TestCluster::start(1);
+    cluster.assert_failure("cluster set-primary-domain east", "domain=\"east\" has no node");
+    cluster.run("cluster set-primary-domain localhost");
+    assert_contains(&cluster.run("cluster status"), "prefer the failure domain \"localhost\"");
+    assert_eq!(
+        cluster.run_json("cluster status")["critical_domains"],
+        json!({"localhost": [0, 1, 2]})
+    );
+    cluster.run("cluster set-primary-domain --none");
+    assert_eq!(cluster.run_json("cluster status")["primary_domain"], json!(null));
+}
+
+#[test]
 fn endpoints_span_the_failure_domains() {
     let directory = tempfile::tempdir().unwrap();
     let add_zones = |zones: &[&str], flags: &[&str]| {

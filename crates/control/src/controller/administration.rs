@@ -185,6 +185,28 @@ impl Controller {
         Ok(())
     }
 
+    pub(super) fn set_primary_domain(
+        &mut self,
+        context: RequestContext,
+        domain: Option<String>,
+    ) -> Result<(), RequestError> {
+        let node_counts = self.map.count_nodes_by_domain();
+        if let Some(domain) = domain.as_deref().filter(|name| !node_counts.contains_key(name)) {
+            check_length("domain", domain, MAX_KEY_BYTES)?;
+            let message = format!(
+                "domain={domain:?} has no node that can hold replicas; `vatwork cluster status` \
+                 lists each node's failure domain"
+            );
+            return Err(RequestError::NotFound { message });
+        }
+        if self.map.primary_domain != domain {
+            let name = domain.as_ref().map_or("none".to_owned(), |name| format!("{name:?}"));
+            self.map.primary_domain = domain;
+            self.record_map_change(context, format!("set primary_domain={name}"));
+        }
+        Ok(())
+    }
+
     pub(super) fn remove_node(
         &mut self,
         context: RequestContext,

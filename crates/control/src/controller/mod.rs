@@ -266,6 +266,9 @@ impl Controller {
             ControlRequest::SetShardDraining { shard, is_draining } => {
                 self.set_shard_draining(context, shard, is_draining)?
             }
+            ControlRequest::SetPrimaryDomain { domain } => {
+                self.set_primary_domain(context, domain)?
+            }
             ControlRequest::SetReplicaCount { replica_count } => {
                 self.set_replica_count(context, replica_count)?
             }

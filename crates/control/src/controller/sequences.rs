@@ -33,6 +33,7 @@ impl Controller {
             Some(Setting::AutomaticPlacement) => vec![111],
             Some(Setting::ShardState(shard)) => [&[112][..], &shard.0.to_be_bytes()].concat(),
             Some(Setting::ModuleTag(tag)) => [&[121][..], &tag.0].concat(),
+            Some(Setting::PrimaryDomain) => vec![185],
             None => {
                 let message = "a sequenced request must change a setting".to_owned();
                 return Err(RequestError::Invalid { message });
@@ -79,6 +80,7 @@ impl Controller {
             ControlRequest::SetModuleTag { ref tag, module } => {
                 self.map.module_tags.get(tag) == module.as_ref()
             }
+            ControlRequest::SetPrimaryDomain { ref domain } => self.map.primary_domain == *domain,
             _ => false,
         }
     }

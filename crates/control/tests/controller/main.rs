@@ -2,6 +2,7 @@
 
 mod cluster_version;
 mod component_placement;
+mod domains;
 mod fixture;
 mod placement;
 mod requests;

@@ -12,6 +12,20 @@ use crate::{TICK_INTERVAL, wire::PeerMessage, worker::Command};
 pub(super) const ANNOUNCEMENT_LIFETIME: Duration = TICK_INTERVAL.saturating_mul(3);
 
 impl Host {
+    /// The round-trip time that counts toward starvation. The distance between failure domains is no
+    /// fault of this node: a peer in its own domain shows that, and so does the choice of a primary one.
+    pub(super) fn get_own_network_delay(&self) -> Duration {
+        let (map, domain) = (self.map_cache.get_map(), &self.config.descriptor.failure_domain);
+        let local_peers = self.peers.iter_monitored_peers().filter(|peer| {
+            map.nodes.get(peer).is_some_and(|descriptor| descriptor.failure_domain == *domain)
+        });
+        match local_peers.map(|peer| self.peers.get_peer_round_trip_time(peer)).min() {
+            Some(local_time) => local_time.min(self.peers.get_round_trip_time()),
+            None if map.is_in_primary_domain(self.config.node) => Duration::ZERO,
+            None => self.peers.get_round_trip_time(),
+        }
+    }
+
     /// Runs at each tick, and right after a stall, when the next one is furthest away.
     pub(super) fn apply_starvation(&mut self, now: Now) {
         let (node, percent) = (self.config.node, self.starvation.get_peak_percent());

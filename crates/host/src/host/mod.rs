@@ -319,8 +319,7 @@ impl Host {
         self.handle_lease_tick(now);
         let workers = 1..self.config.worker_count;
         let worker_times = workers.map(self.config.machine_probes.read_worker_times).collect();
-        let (round_trip_time, probes) =
-            (self.peers.get_round_trip_time(), self.config.machine_probes);
+        let (round_trip_time, probes) = (self.get_own_network_delay(), self.config.machine_probes);
         self.starvation.handle_tick(now.monotonic, round_trip_time, worker_times, probes);
         self.suspicions.handle_tick();
         self.routes.handle_tick(&mut self.peers);

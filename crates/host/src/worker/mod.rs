@@ -333,6 +333,9 @@ impl Worker {
     fn set_map(&mut self, now: Now, map: Arc<ClusterMap>) {
         let previous_map = mem::replace(&mut self.map, map);
         self.successors = choose_successors(&self.map);
+        let nodes = self.map.nodes.keys().copied();
+        self.replicator
+            .set_primary_nodes(nodes.filter(|&node| self.map.is_in_primary_domain(node)).collect());
         // Shard IDs only rise, so a missing shard up to this one is not new. It has been abandoned,
         // and is empty unless a forced recovery of the control group has lost its placement.
         let last_shard =

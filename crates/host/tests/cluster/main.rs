@@ -22,5 +22,6 @@ mod repair;
 mod replica_count;
 mod requests;
 mod setup;
+mod sites;
 mod stalls;
 mod starvation;

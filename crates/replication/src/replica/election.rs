@@ -45,6 +45,8 @@ pub(super) struct Election {
     leaderless_term_count: u64,
     /// Whether this replica has ignored a candidate in its own favour since it last had a leader.
     has_preempted_candidate: bool,
+    /// Whether it has given way to a better candidate since then.
+    has_yielded: bool,
     /// The other initial voters that are known to be durable or lost. Used in term 0 only.
     settled_voters: BTreeSet<Address>,
     /// When the first election stops waiting for the other voters.
@@ -55,7 +57,7 @@ impl Election {
     /// Treats the current term as one that had a leader.
     pub fn reset_backoff(&mut self) {
         (self.deadline, self.leaderless_term_count) = (None, 0);
-        self.has_preempted_candidate = false;
+        (self.has_preempted_candidate, self.has_yielded) = (false, false);
     }
 
     fn restart_timeout(&mut self, environment: &mut Environment) {
@@ -278,6 +280,10 @@ impl Replica {
             }
             self.step_down(environment);
             self.election.restart_timeout(environment);
+            self.election.has_yielded = true;
+        }
+        // A campaign against a third, worse voter would split the vote with the better one.
+        if self.election.has_yielded {
             return true;
         }
         if log_order.is_gt() {

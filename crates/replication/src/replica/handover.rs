@@ -42,6 +42,7 @@ impl Replica {
                     self.get_target().nodes.contains(&voter.node),
                     self.is_eligible(environment, voter),
                     !environment.is_starved(voter.node),
+                    environment.primary_nodes.contains(&voter.node),
                     self.preferred_leader == Some(voter.node),
                     self.preferred_successor == Some(voter.node),
                     Reverse(environment.get_starvation_percent(voter.node)),
@@ -82,6 +83,7 @@ impl Replica {
         }
     }
 
+    /// Leadership leaves the primary domain only if that has no other eligible voter.
     pub fn yield_leadership(&mut self, environment: &Environment, max_successor_percent: u8) {
         let get_percent = |voter: &Address| environment.get_starvation_percent(voter.node);
         let successor = self
@@ -90,7 +92,10 @@ impl Replica {
                 self.get_target().nodes.contains(&voter.node)
                     && self.is_eligible(environment, voter)
             })
-            .min_by_key(|voter| (get_percent(voter), self.get_rank(voter.node)));
+            .min_by_key(|voter| {
+                let is_secondary = !environment.primary_nodes.contains(&voter.node);
+                (is_secondary, get_percent(voter), self.get_rank(voter.node))
+            });
         if let Some(voter) = successor.filter(|voter| get_percent(voter) <= max_successor_percent) {
             self.start_automatic_handover(environment, Some(voter.node));
         }

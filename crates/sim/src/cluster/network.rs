@@ -36,6 +36,8 @@ pub struct Network {
     pub packet_faults: PacketFaults,
     /// Added to every packet of a sender.
     pub send_delays: BTreeMap<NodeId, Duration>,
+    /// Added to every packet from a sender to a receiver.
+    pub link_delays: BTreeMap<(NodeId, NodeId), Duration>,
     /// The bandwidth of each link, whose queue is unbounded. `None` is unlimited.
     pub link_bytes_per_second: Option<u64>,
     /// By arrival time, then in send order.
@@ -57,8 +59,9 @@ impl Network {
         if random.random_bool(loss) {
             return;
         }
-        let arrival_time =
-            arrival_time + self.send_delays.get(&packet.sender).copied().unwrap_or_default();
+        let arrival_time = arrival_time
+            + self.send_delays.get(&packet.sender).copied().unwrap_or_default()
+            + self.link_delays.get(&(packet.sender, packet.receiver)).copied().unwrap_or_default();
         let is_reordered = random.random_bool(reordering);
         if is_reordered || random.random_bool(duplication) {
             self.insert_packet(packet.clone(), arrival_time + REORDERING_DELAY.sample(random));

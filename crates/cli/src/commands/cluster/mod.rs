@@ -2,6 +2,7 @@
 
 mod administration;
 mod certificates;
+mod domains;
 mod down;
 mod grow;
 mod init;
@@ -48,6 +49,8 @@ pub enum Command {
     Placement(placement::PlacementArguments),
     /// Change the number of replicas of every shard
     SetReplicas(administration::SetReplicasArguments),
+    /// Make the nodes of one failure domain lead every shard while they can
+    SetPrimaryDomain(domains::Arguments),
     /// Assert that a waiting node has its latest disk. A false assertion can lose saved data
     Vouch(administration::VouchArguments),
     /// Remove lost nodes, and restart each shard that has lost its majority. This can lose saved data
@@ -74,6 +77,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::UndrainShard(arguments) => placement::run_undrain(arguments),
         Command::Placement(arguments) => placement::run_placement(arguments),
         Command::SetReplicas(arguments) => administration::run_set_replicas(arguments),
+        Command::SetPrimaryDomain(arguments) => domains::run_set_primary_domain(arguments),
         Command::Vouch(arguments) => administration::run_vouch(arguments),
         Command::Recover(arguments) => recover::run(arguments),
         Command::ReplaceShards(arguments) => super::backup::run_replace_shards(arguments),

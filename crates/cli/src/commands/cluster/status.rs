@@ -16,7 +16,7 @@ use vatwork_types::{
     status::{NodeStatus, ShardHealth, ShardSummary, summarize_shards},
 };
 
-use super::version::describe_version;
+use super::{domains::list_domain_warnings, version::describe_version};
 use crate::{
     connection::ConnectionOptions,
     output::{OutputOptions, Text, format_list, format_time},
@@ -47,6 +47,9 @@ struct ClusterReport {
     /// The cluster version, and what its rise waits for.
     version_summary: String,
     replica_count: u32,
+    primary_domain: Option<String>,
+    /// For each failure domain, the shards that its loss would stop.
+    critical_domains: BTreeMap<String, Vec<ShardId>>,
     nodes: Vec<NodeReport>,
     shards: Vec<ShardSummary>,
     /// Risks that do not affect `health`.
@@ -121,6 +124,7 @@ fn build_report(map: &ClusterMap, mut statuses: BTreeMap<NodeId, NodeStatus>) ->
     });
     let warnings = describe_missing_replicas(map)
         .into_iter()
+        .chain(list_domain_warnings(map))
         .chain(storage_warnings)
         .chain(statuses.values().flat_map(list_fence_warnings))
         .chain(statuses.values().filter_map(describe_expiry))
@@ -143,6 +147,8 @@ fn build_report(map: &ClusterMap, mut statuses: BTreeMap<NodeId, NodeStatus>) ->
         map_version: map.version,
         version_summary: describe_version(map),
         replica_count: map.replica_count,
+        primary_domain: map.primary_domain.clone(),
+        critical_domains: map.find_critical_domains(),
         nodes: nodes.collect(),
         shards,
         warnings,
@@ -178,6 +184,9 @@ fn describe_cluster(text: &mut Text, report: &ClusterReport) {
         shards.len(),
     ));
     text.add_line(&report.version_summary);
+    if let Some(domain) = &report.primary_domain {
+        text.add_line(format_args!("Leaders prefer the failure domain {domain:?}"));
+    }
     report.warnings.iter().for_each(|warning| text.add_line(format_args!("Warning: {warning}")));
     text.add_header(&[
         "NODE", "STATE", "ADDRESS", "DOMAIN", "REPLICAS", "LEADERS", "UPTIME", "VERSION",
@@ -249,6 +258,8 @@ mod tests {
                 map_version: 1,
                 version_summary: String::new(),
                 replica_count: 3,
+                primary_domain: None,
+                critical_domains: BTreeMap::new(),
                 nodes: Vec::new(),
                 shards: Vec::new(),
                 warnings: Vec::new(),
