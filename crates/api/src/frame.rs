@@ -149,6 +149,7 @@ pub fn estimate_response_size(response: &Response) -> usize {
             response => REPORT_BYTES + measure_encoding(response),
         },
         Response::Backup(BackupResponse::Chunk(chunk)) => chunk.len(),
+        Response::Backup(BackupResponse::Captured(capture)) => capture.summary.len(),
         Response::Report(report) => REPORT_BYTES + measure_encoding(report),
         Response::Refused(error) => measure_encoding(error),
         _ => 0,

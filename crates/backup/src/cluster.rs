@@ -2,13 +2,14 @@
 
 use std::{num::NonZeroU32, time::Duration};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use vatwork_api::ClientRequest;
-use vatwork_client::{Error, Operator};
+use vatwork_client::{Error, Operator, generate_key};
 use vatwork_kernel::LossReport;
 use vatwork_types::{
     ShardId,
     backup::{BackupRequest, BackupResponse},
+    control::ControlRequest,
     format::FormatVersion,
     request::{RequestBody, Response},
 };
@@ -20,6 +21,13 @@ pub enum Progress<'a> {
     Restarted(&'a anyhow::Error),
     /// The shard's stale replica, which is the only source of this report, is about to be deleted.
     Replacing(ShardId, &'a LossReport),
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("shard={shard} did not answer within {timeout:?}; see `vatwork cluster status`")]
+pub(crate) struct RequestTimeout {
+    pub shard: ShardId,
+    pub timeout: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -46,15 +54,21 @@ impl Cluster<'_> {
         }
     }
 
+    pub(crate) async fn record_action(self, action: &str) -> Result<()> {
+        let record =
+            ControlRequest::RecordAction { key: generate_key(), action: action.to_owned() };
+        self.apply_timeout(ShardId::CONTROL, self.operator.send_control(record)).await.map(drop)
+    }
+
     pub(crate) async fn apply_timeout<T>(
         self,
         shard: ShardId,
         request: impl Future<Output = Result<T, Error>>,
     ) -> Result<T> {
         let timeout = self.request_timeout;
-        let result = tokio::time::timeout(timeout, request).await.map_err(|_| {
-            anyhow!("shard={shard} did not answer within {timeout:?}; see `vatwork cluster status`")
-        })?;
+        let result = tokio::time::timeout(timeout, request)
+            .await
+            .map_err(|_| RequestTimeout { shard, timeout })?;
         Ok(result?)
     }
 }

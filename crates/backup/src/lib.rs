@@ -7,11 +7,15 @@ mod batches;
 mod capture;
 mod cluster;
 mod conversion;
+mod cut;
+pub mod feed;
 mod files;
+mod images;
 mod recount;
 mod replacement;
 mod restore;
 
+pub use capture::ChunkSink;
 pub use cluster::{Cluster, Progress};
 pub use files::{ArchiveSummary, write_backup};
 pub use recount::{recount_archive, recount_cluster};

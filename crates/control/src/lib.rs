@@ -20,7 +20,7 @@ mod schema;
 mod survey;
 mod token_history;
 
-pub use backup::{ClusterOutline, select_late_rows};
+pub use backup::{ClusterOutline, is_archived_row, select_archived_rows};
 pub use bootstrap::{
     BootstrapConfig, BootstrapError, DEFAULT_REPLICA_COUNT, INITIAL_MAP_VERSION,
     get_default_shard_count,

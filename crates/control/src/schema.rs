@@ -36,6 +36,7 @@ use vatwork_types::{cluster_map::ClusterMap, format::FormatVersion, state::Overl
 use crate::map_delta::{MapChange, MapDelta};
 
 const SCHEMA_VERSION: u8 = FormatVersion::CURRENT.0;
+pub const SHARD_ELEMENT_KIND: u8 = 5;
 const HEADER_KIND: u8 = 0;
 const TOKEN_KIND: u8 = 6;
 const TOKEN_CLIENT_KIND: u8 = 10;
@@ -149,7 +150,7 @@ pub fn encode_element_suffix(change: &MapChange) -> Vec<u8> {
         MapChange::DownNode(node, _) => (2, node.0.into()),
         MapChange::DrainingNode(node, _) => (3, node.0.into()),
         MapChange::RemovedNode(node, _) => (4, node.0.into()),
-        MapChange::Shard(shard, _) => (5, shard.0.into()),
+        MapChange::Shard(shard, _) => (SHARD_ELEMENT_KIND, shard.0.into()),
         MapChange::Token(token, _) => (TOKEN_KIND, token.0),
         MapChange::RevokedToken(token, _) => (7, token.0),
         MapChange::Format { .. } => (8, 0),

@@ -111,8 +111,12 @@ impl Caller {
             Grant::Release(_) => is_release(body),
             Grant::Backup => matches!(
                 body,
-                RequestBody::Backup(_, BackupRequest::Cut(..) | BackupRequest::ResumedCut(..))
-                    | RequestBody::Shard(_, ShardRequest::ConfirmStreamBackup(_))
+                RequestBody::Backup(
+                    _,
+                    BackupRequest::Cut(..)
+                        | BackupRequest::CapturedCut(..)
+                        | BackupRequest::Feed(..)
+                ) | RequestBody::Shard(_, ShardRequest::ConfirmStreamBackup(_))
                     | RequestBody::Control(
                         ControlRequest::RecordAction { .. } | ControlRequest::RecordActions(_)
                     )

@@ -2,7 +2,11 @@
 
 mod stored_actions;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use vatwork_storage::LogStore;
@@ -53,13 +57,16 @@ pub struct ControlClient {
     last_request_id: u64,
     requests: BTreeMap<u64, PendingRequest>,
     stored_actions: StoredActions,
+    /// Those that have been recorded in the current hour.
+    hourly_actions: BTreeSet<(u64, TokenId, &'static str)>,
 }
 
 impl ControlClient {
     /// Request IDs depend on `boot_id`, so a response to an earlier process matches no request.
     pub fn new(node: NodeId, boot_id: u64, log: Arc<dyn LogStore>) -> Self {
         let (last_request_id, stored_actions) = (boot_id.rotate_left(32), StoredActions::open(log));
-        let mut client = Self { node, last_request_id, requests: BTreeMap::new(), stored_actions };
+        let (requests, hourly_actions) = Default::default();
+        let mut client = Self { node, last_request_id, requests, stored_actions, hourly_actions };
         for (token, batch) in client.stored_actions.list_actions() {
             client.send_actions(token, batch);
         }
@@ -95,6 +102,21 @@ impl ControlClient {
     /// Call this before `action` takes effect. The record survives a restart of this node.
     pub fn record_action(&mut self, now: Now, token: TokenId, action: String) {
         let batch = ActionBatch::from_repeatable_action(action, now.unix_us);
+        self.store_and_send_actions(token, batch);
+    }
+
+    /// Like [`Self::record_action`], for an action that is repeated continuously. All nodes together
+    /// record it once in each hour.
+    pub fn record_hourly_action(&mut self, now: Now, token: TokenId, action: &'static str) {
+        let hour = now.unix_us / 3_600_000_000;
+        if self.hourly_actions.insert((hour, token, action)) {
+            self.hourly_actions.retain(|&(action_hour, ..)| action_hour == hour);
+            let batch = ActionBatch(vec![(format!("{action} hour={hour}"), action.to_owned())]);
+            self.store_and_send_actions(token, batch);
+        }
+    }
+
+    fn store_and_send_actions(&mut self, token: TokenId, batch: ActionBatch) {
         if self.stored_actions.insert_action((token, batch.clone())) {
             self.send_actions(token, batch);
         }

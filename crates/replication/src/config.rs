@@ -40,8 +40,8 @@ pub struct ReplicationConfig {
     pub max_cache_bytes: u64,
     /// Per replicator: the size of the applied entries above which their older half is truncated.
     pub max_log_bytes: u64,
-    /// Per group: the size of the entries kept for a lagging follower, to spare it a snapshot. A
-    /// follower whose node is down gets a quarter of it.
+    /// Per group: the size of the entries kept for a lagging follower, to spare it a snapshot, or
+    /// for a continuous backup. A follower whose node is down gets a quarter of it.
     pub max_retained_bytes: u64,
     /// Per replicator, over all outgoing snapshots.
     pub snapshot_bytes_per_second: u64,

@@ -10,7 +10,7 @@ use vatwork_storage::{EntryKind, LogEntry, LogStore};
 use vatwork_types::ShardId;
 
 use crate::{
-    OpenError,
+    ChangeReader, OpenError,
     environment::Environment,
     membership::{Membership, Position},
     raft_message::convert_to_raft_entry,
@@ -136,7 +136,7 @@ impl EntryLog {
         self.checkpoints[count.saturating_sub(1)].offset
     }
 
-    fn get_term(&self, index: u64) -> u64 {
+    pub fn get_term(&self, index: u64) -> u64 {
         self.term_starts[self.term_starts.partition_point(|start| start.index <= index) - 1].term
     }
 
@@ -229,6 +229,18 @@ impl EntryLog {
             entries.push(entry.clone());
         }
         entries
+    }
+
+    /// For the committed entries after `from` up to `to`.
+    pub fn create_change_reader(&self, from: Position, to: Position) -> ChangeReader {
+        let first_cached_index = self.get_first_cached_index();
+        let cached_entries = (first_cached_index..=to.index).zip(self.cache.iter().cloned());
+        ChangeReader::new(
+            (self.shard, self.store.clone()),
+            cached_entries.collect(),
+            (from.index, to),
+            self.get_bytes_after(from.index),
+        )
     }
 
     /// Whether an append to a follower may have been postponed.

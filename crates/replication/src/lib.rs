@@ -5,6 +5,7 @@
 //! elections driven by node liveness instead of ticks. `docs/replication.md` has the protocols.
 
 mod bootstrap;
+mod change_reader;
 mod config;
 mod entry_log;
 mod environment;
@@ -22,6 +23,7 @@ mod spanning;
 mod status;
 mod validation;
 
+pub use change_reader::{ChangeReader, ChangesError};
 pub use config::ReplicationConfig;
 pub use event::Event;
 pub use message::Message;

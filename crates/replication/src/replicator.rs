@@ -8,10 +8,13 @@ use std::{
 
 use bytes::Bytes;
 use vatwork_storage::{LogSequence, LogStore, StateStore};
-use vatwork_types::{DiskSpace, MonotonicTime, NodeId, ShardId, status::ReplicaRole};
+use vatwork_types::{
+    DiskSpace, MonotonicTime, NodeId, ShardId, backup::LogPosition, status::ReplicaRole,
+};
 
 use crate::{
-    Event, Message, OpenError, OverrideError, ReplicaStatus, ReplicationConfig, WaitReason,
+    ChangeReader, ChangesError, Event, Message, OpenError, OverrideError, ReplicaStatus,
+    ReplicationConfig, WaitReason,
     bootstrap::Bootstrap,
     environment::Environment,
     membership::Target,
@@ -437,6 +440,29 @@ impl Replicator {
                 ..ReplicaStatus::default()
             }),
             _ => None,
+        }
+    }
+
+    /// The last entry that the rows of `shard` reflect.
+    pub fn get_applied_position(&self, shard: ShardId) -> Option<LogPosition> {
+        self.get_replica(shard).map(Replica::get_applied_position)
+    }
+
+    /// Returns a reader of the writes of the committed entries after `from` up to `to`.
+    pub fn open_changes(
+        &self,
+        shard: ShardId,
+        from: LogPosition,
+        to: LogPosition,
+    ) -> Result<ChangeReader, ChangesError> {
+        self.get_replica(shard).ok_or(ChangesError::MissingEntries)?.open_changes(from, to)
+    }
+
+    /// Retains the entries after each of `indexes` for as long as they fit the limit for a lagging
+    /// follower, whether or not the replica leads. Replaces the previous `indexes`.
+    pub fn set_feed_indexes(&mut self, shard: ShardId, indexes: Vec<u64>) {
+        if let Some(replica) = self.slots.get_mut(&shard).and_then(Slot::get_replica_mut) {
+            replica.set_feed_indexes(indexes);
         }
     }
 

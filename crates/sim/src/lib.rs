@@ -26,5 +26,6 @@ mod scenario;
 mod simulation;
 mod workload;
 
+pub use backup::apply_chunks;
 pub use coverage::Coverage;
 pub use simulation::{RunOptions, RunReport, run_seed};

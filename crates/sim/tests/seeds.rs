@@ -9,6 +9,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "a lost disk was repaired",
     "a session expired",
     "an idempotency key expired",
+    "backup: changes match an image",
     "backup: holds a delivery that is due",
     "backup: restarted",
     "checker: G5",

@@ -79,5 +79,8 @@ pub trait LogStore: Send + Sync {
     /// `max_bytes`. `indexes` is not empty, is durable, and no submitted batch discards any of it.
     fn read_entries(&self, shard: ShardId, indexes: Range<u64>, max_bytes: usize) -> Vec<LogEntry>;
 
+    /// Reads a durable entry on any thread. `None` if it has been discarded or cannot be read.
+    fn find_entry(&self, shard: ShardId, index: u64) -> Option<LogEntry>;
+
     fn get_metadata(&self, key: &str) -> Option<Bytes>;
 }

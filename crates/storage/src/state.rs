@@ -38,6 +38,11 @@ pub trait StateStore: Send + Sync {
     /// Captures the current rows of `shard`. Later writes do not affect the result.
     fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader>;
 
+    /// Makes `reader` prefetch on a background thread, if this store's snapshots do.
+    fn add_prefetching(&self, reader: Box<dyn SnapshotReader>) -> Box<dyn SnapshotReader> {
+        reader
+    }
+
     /// Applies `chunk`, an encoded write set, without storing an [`AppliedState`]. Unlike other
     /// writes, it is not visible while it is pending.
     fn write_snapshot_chunk(&self, shard: ShardId, chunk: &[u8]);

@@ -1,7 +1,9 @@
 //! Requests that copy a group's rows out of a cluster and into another. Operators only.
 //!
 //! A *chunk* is an encoded [`WriteSet`](crate::state::WriteSet) of puts. One chunk of a replacement
-//! also deletes the stale replica.
+//! also deletes the stale replica, and a chunk of a feed holds any writes.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,14 @@ use crate::{
 /// The audit record of a [`CutStep::Prepare`].
 pub const CAPTURE_ACTION: &str = "capture the stored data";
 
+/// The audit record of a [`FeedStep::Read`].
+pub const FEED_ACTION: &str = "read the changes of the stored data";
+
+/// The longest time for which a leader holds a response because of cuts.
+pub const MAX_HOLD_DURATION: Duration = Duration::from_millis(500);
+/// A replica retains its log for this long after the latest step of a feed.
+pub const FEED_TIMEOUT: Duration = Duration::from_secs(120);
+
 pub const UNFINISHED_RESTORE_MESSAGE: &str =
     "a restore is unfinished; if `vatwork restore` was interrupted, run it again";
 
@@ -29,6 +39,50 @@ pub fn format_shard_key_prefix(generation: u32) -> String {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CutId(pub u64);
 
+/// A sequence of cuts, of which each is read as the changes since the previous one. Random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FeedId(pub u64);
+
+/// A committed entry of a group's log. The term includes the number of the group's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// A reading of the monotonic clock of the process `boot_id`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub boot_id: u64,
+    pub time_us: u64,
+}
+
+/// An interval on the monotonic clock of the process `boot_id` that contains the instant of a cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutWindow {
+    pub boot_id: u64,
+    pub earliest_us: u64,
+    pub latest_us: u64,
+}
+
+impl CutWindow {
+    pub fn get_duration(self) -> Duration {
+        Duration::from_micros(self.latest_us.saturating_sub(self.earliest_us))
+    }
+}
+
+/// One group's part of a cut.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GroupCapture {
+    /// The leader at the time of the cut. It keeps the image, if there is one.
+    pub holder: NodeId,
+    pub position: LogPosition,
+    /// A chunk of the few rows that show whether the cut is consistent and complete.
+    pub summary: Bytes,
+    /// Why a forced shard has not been found consistent with its peers, which no row shows.
+    pub outage: Option<String>,
+}
+
 /// The checksum of a whole archive.
 pub type ArchiveId = [u8; 32];
 
@@ -37,9 +91,9 @@ pub type ArchiveId = [u8; 32];
 pub enum BackupRequest {
     Cut(CutId, CutStep),
     Restore(ArchiveId, RestoreStep),
-    /// `Read` or `Release`, performed by the node that answered `Resume`, whether or not it leads.
-    /// `CheckServing` only checks that it still has the cut.
-    ResumedCut(NodeId, CutId, CutStep),
+    /// `Read`, `ReadClock`, `CheckImage` or `Release`, performed by the [`GroupCapture::holder`],
+    /// whether or not it still leads.
+    CapturedCut(NodeId, CutId, CutStep),
     /// The control group's [`RestoreStep::Begin`], which precedes every other step. It changes
     /// nothing unless the cluster can load chunks of `version`.
     BeginRestore {
@@ -49,34 +103,53 @@ pub enum BackupRequest {
     },
     /// `Overloaded` until the leader's cluster map has this version or a later one.
     CheckMapVersion(u64),
+    /// Performed by the replica on that node, whether or not it leads.
+    Feed(NodeId, FeedId, FeedStep),
 }
 
-/// A cut exists only in its leader's memory, so it is `NotFound` if the leader changes before
-/// `Resume`.
+/// A cut exists only in its leader's memory, so it is `NotFound` if the leader changes before it
+/// has answered `Capture`. Steps of releases up to 0.3, which cannot decode this build's rows, are
+/// always refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CutStep {
-    /// The `Prepare` of releases 0.1 and 0.2, which cannot decode this build's rows. Always refused.
     #[serde(rename = "Prepare")]
     ObsoletePrepare,
-    /// Captures the state, unless a frame has caused that already. A shard then holds back its
-    /// responses, so that no client can carry a later effect to a shard that has yet to capture.
-    Capture,
-    /// Sent once every shard has captured. Returns `Holder`, or `NotFound` if the shard could not
-    /// hold back its responses for so long.
-    Resume,
-    /// Returns `Chunk`, or `Done` after the last one. Only the latest index can be repeated.
-    Read {
-        chunk_index: u64,
-    },
+    #[serde(rename = "Capture")]
+    ObsoleteCapture,
+    #[serde(rename = "Resume")]
+    ObsoleteResume,
+    /// Returns a `Chunk` of the image, or `Done` after the last one. Only the latest index can be
+    /// repeated.
+    Read { chunk_index: u64 },
+    /// Frees the image. A cut without one needs no release.
     Release,
-    /// The first step. From now on, the leader captures its state before it accepts a frame that was
-    /// sent after the sender's capture. Every shard must be prepared before any captures. The
-    /// requester must check the format version before it decodes a row.
+    /// Precedes a `Capture` with an image. The requester must check the format version before it
+    /// decodes a row.
     #[serde(rename = "CheckedPrepare")]
     Prepare,
-    /// Sent after `Prepare`. Refused by a forced shard that has not been found consistent with its
-    /// peers, which the captured rows cannot show.
-    CheckServing,
+    /// `NotFound` unless the node still has the cut.
+    #[serde(rename = "CheckServing")]
+    CheckImage,
+    /// Returns `Clock` at once, for any cut ID.
+    ReadClock,
+    /// The leader captures at the start of `window`, or earlier if a frame shows that its sender
+    /// has captured. It holds its responses from then until the end of `window`, and returns
+    /// `Captured` after a later commit. Without a window it captures at once and holds nothing.
+    ///
+    /// Returns `Clock` at once if `window` is for another process, and `NotFound` if it has begun.
+    #[serde(rename = "ScheduledCapture")]
+    Capture { window: Option<CutWindow>, has_image: bool },
+}
+
+/// Each step also makes the replica retain its log for the feed, within a limit in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedStep {
+    /// Retains the entries after `index`.
+    RetainLog { index: u64 },
+    /// Returns a `Chunk` of the coalesced writes of the entries after `from` up to `to`, or `Done`
+    /// after the last one. The chunks apply in order. Only the latest index can be repeated.
+    /// Returns `MissingEntries` if the replica's log does not contain both positions.
+    Read { from: LogPosition, to: LogPosition, chunk_index: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -122,8 +195,9 @@ pub struct ArchivedToken {
 pub enum BackupResponse {
     Chunk(Bytes),
     Generation(u32),
-    /// The node that keeps the capture.
-    Holder(NodeId),
+    Captured(Box<GroupCapture>),
+    Clock(ClockReading),
+    MissingEntries,
 }
 
 impl BackupRequest {

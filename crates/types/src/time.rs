@@ -2,7 +2,7 @@
 
 use std::{ops::Add, time::Duration};
 
-/// Microseconds on one process's monotonic clock. Never stored or sent.
+/// Microseconds on one process's monotonic clock. Never stored, and sent only to schedule a cut.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct MonotonicTime(pub u64);
 

@@ -17,11 +17,10 @@ use serde_json::json;
 use tokio::{sync::Notify, task::JoinSet};
 use vatwork_api::ClientRequest;
 use vatwork_backup::{Cluster, Progress, restore_backup, write_backup};
-use vatwork_client::{Client, Error, Operator, Reference, SessionOptions};
-use vatwork_kernel::CutChecker;
+use vatwork_client::{Client, Error, Operator, Reference};
 use vatwork_types::{
     ComponentId, ShardId,
-    backup::{BackupRequest, BackupResponse, CutId, CutStep, decode_chunk},
+    backup::{BackupRequest, CutId, CutStep},
     request::{RequestBody, RequestError, Response},
 };
 
@@ -144,32 +143,6 @@ async fn trades_in_flight_at_a_backup_complete_on_a_smaller_cluster() {
 async fn run_cut_step(client: &Client, shard: ShardId, step: CutStep) -> Result<Response, Error> {
     let body = RequestBody::Backup(shard, BackupRequest::Cut(CutId(1), step));
     client.send_request(ClientRequest::Routed(body)).await
-}
-
-#[tokio::test]
-async fn shard_captures_before_it_accepts_a_message_sent_after_the_cut() {
-    let (cluster, shards) = (TestCluster::start(1), [ShardId(1), ShardId(2)]);
-    cluster.run("deploy counter counter_v1.wasm --shard 2");
-    let client = cluster.connect().await;
-    let options = SessionOptions { shard: Some(shards[0]), ..Default::default() };
-    let counter = client.open_session(options).await.unwrap().import_name("counter").await.unwrap();
-    for shard in shards {
-        run_cut_step(&client, shard, CutStep::Prepare).await.unwrap();
-    }
-    let mut checker = CutChecker::new(shards);
-    for shard in shards {
-        counter.call::<u64>("increment", &json!({"amount": 1})).await.unwrap();
-        run_cut_step(&client, shard, CutStep::Capture).await.unwrap();
-        for chunk_index in 0.. {
-            let read_chunk =
-                async || run_cut_step(&client, shard, CutStep::Read { chunk_index }).await.unwrap();
-            let response = read_chunk().await;
-            assert_eq!(read_chunk().await, response, "a resend must get the same chunk");
-            let Response::Backup(BackupResponse::Chunk(chunk)) = response else { break };
-            checker.add_rows(shard, &decode_chunk(&chunk).unwrap()).unwrap();
-        }
-    }
-    assert_eq!(checker.check_channels(), Ok(()));
 }
 
 #[test]

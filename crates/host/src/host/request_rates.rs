@@ -59,17 +59,16 @@ fn get_interval(body: &RequestBody) -> Option<Duration> {
         RequestBody::Control(_) => Some(QUERY_INTERVAL),
         RequestBody::Backup(
             _,
-            BackupRequest::Cut(_, step) | BackupRequest::ResumedCut(.., step),
+            BackupRequest::Cut(_, step) | BackupRequest::CapturedCut(.., step),
         ) => {
             match step {
                 CutStep::Prepare => Some(CUT_INTERVAL),
-                CutStep::Read { .. } | CutStep::ObsoletePrepare => Some(CHUNK_INTERVAL),
-                // Delaying these would prolong the hold of other clients' responses.
-                CutStep::CheckServing | CutStep::Capture | CutStep::Resume | CutStep::Release => {
-                    None
-                }
+                // A delay would widen or miss a cut's window. Each leader limits its number of cuts.
+                CutStep::ReadClock | CutStep::Capture { .. } => None,
+                _ => Some(CHUNK_INTERVAL),
             }
         }
+        RequestBody::Backup(_, BackupRequest::Feed(..)) => Some(CHUNK_INTERVAL),
         RequestBody::Backup(
             _,
             BackupRequest::Restore(..)

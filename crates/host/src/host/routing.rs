@@ -4,7 +4,7 @@ use std::mem;
 
 use vatwork_types::{
     NodeId, Now, ShardId,
-    backup::{BackupRequest, CAPTURE_ACTION, CutId, CutStep},
+    backup::{BackupRequest, CAPTURE_ACTION, CutId, CutStep, FEED_ACTION},
     control::{ControlRequest, ControlResponse},
     recovery::RecoveryTicket,
     request::{ReplyAddress, Request, RequestBody, RequestError, Response},
@@ -69,7 +69,11 @@ impl Host {
                     LeaderInput::UnknownShard { reply_to, shard },
                 );
             }
-            RequestBody::Backup(shard, BackupRequest::ResumedCut(holder, ..)) => {
+            RequestBody::Backup(shard, BackupRequest::CapturedCut(holder, ..)) => {
+                self.route_to_cut_holder(now, shard, holder, request)
+            }
+            RequestBody::Backup(shard, BackupRequest::Feed(holder, ..)) => {
+                self.control_client.record_hourly_action(now, request.principal.token, FEED_ACTION);
                 self.route_to_cut_holder(now, shard, holder, request)
             }
             // The gateway forwards it even if the control group has not confirmed its record.

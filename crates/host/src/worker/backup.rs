@@ -3,14 +3,18 @@
 use vatwork_kernel::ShardLoader;
 use vatwork_types::{
     Now, ShardId,
-    backup::{ArchiveId, BackupRequest, CutId, CutStep, RestoreStep},
+    backup::{ArchiveId, BackupRequest, BackupResponse, ClockReading, CutId, CutStep, RestoreStep},
     format::FormatVersion,
     overload::Cause,
     request::{Principal, ReplyAddress, RequestError, Response},
     state_machine::Output,
 };
 
-use super::{Event, Machine, Worker, cuts::CutClient, describe_lost_cut};
+use super::{
+    Event, Machine, Worker,
+    cuts::{CaptureRequest, CutClient},
+    describe_lost_cut,
+};
 
 const OVERLOADED: RequestError = RequestError::from_overload(Cause::NotReady, 20);
 
@@ -33,8 +37,22 @@ impl Worker {
             is_rate_limited: self.map.is_rate_limited(principal.token),
         };
         let (archive, step) = match (request, self.leaders.get_mut(&shard)) {
-            (BackupRequest::ResumedCut(_, id, step), _) => {
-                let result = self.run_resumed_cut_step(now, shard, client, id, step);
+            (BackupRequest::Cut(_, CutStep::ReadClock), Some(_))
+            | (BackupRequest::CapturedCut(.., CutStep::ReadClock), _) => {
+                return self.release_clock_reading(now, shard, reply_to);
+            }
+            (BackupRequest::Cut(_, CutStep::Capture { window: Some(window), .. }), Some(_))
+                if window.boot_id != self.config.boot_id =>
+            {
+                return self.release_clock_reading(now, shard, reply_to);
+            }
+            (BackupRequest::CapturedCut(_, id, step), _) => {
+                let result = self.run_image_step(now, shard, id, step);
+                return self.release_response(shard, reply_to, result);
+            }
+            (BackupRequest::Feed(_, id, step), _) => {
+                let stores = (&mut self.replicator, &*self.state);
+                let result = self.feeds.run_step(now.monotonic, (shard, id), client, step, stores);
                 return self.release_response(shard, reply_to, result);
             }
             (_, None) => return,
@@ -42,30 +60,25 @@ impl Worker {
                 let result = (self.map.version >= version).then_some(Response::Done);
                 return self.release_response(shard, reply_to, result.ok_or(OVERLOADED));
             }
-            (BackupRequest::Cut(id, step), Some(leader)) => {
-                if step == CutStep::CheckServing
-                    && let Machine::Kernel(kernel) = leader.get_machine()
-                    && let Some(reason) = kernel.describe_forced_recovery()
-                {
-                    let message = format!("shard={shard} is unavailable: {reason}");
-                    let error = RequestError::Conflict { message };
+            (BackupRequest::Cut(id, CutStep::Prepare), Some(leader)) => {
+                let result = leader.cuts.prepare_image(now.monotonic, client, id);
+                // The commit makes the client wait for a group that cannot confirm a capture.
+                let response = result.map_or_else(Response::Refused, |()| Response::Done);
+                return leader.get_machine_mut().send_response(reply_to, response);
+            }
+            (BackupRequest::Cut(id, CutStep::Capture { window, has_image }), Some(leader)) => {
+                let request = CaptureRequest { id, client, reply_to, window, has_image };
+                if let Err(error) = leader.cuts.schedule_capture(now.monotonic, request) {
                     return self.release_response(shard, reply_to, Err(error));
                 }
-                let result =
-                    leader.cuts.run_step(now.monotonic, self.config.node, client, id, step);
-                // A commit confirms the leadership, so that a deposed leader's old state is never
-                // captured, and no successor has answered a client before `Resume`.
-                if !matches!(step, CutStep::Prepare | CutStep::Resume) {
-                    return self.release_response(shard, reply_to, result);
-                }
-                if step == CutStep::Prepare
-                    && result.is_ok()
-                    && let Machine::Kernel(kernel) = leader.get_machine_mut()
-                {
+                if let Machine::Kernel(kernel) = leader.get_machine_mut() {
                     kernel.checkpoint_clock(now);
                 }
-                let response = result.unwrap_or_else(Response::Refused);
-                return leader.get_machine_mut().send_response(reply_to, response);
+                return;
+            }
+            (BackupRequest::Cut(id, step), _) => {
+                let result = self.run_image_step(now, shard, id, step);
+                return self.release_response(shard, reply_to, result);
             }
             (BackupRequest::BeginRestore { archive, generation, .. }, _) => {
                 (archive, RestoreStep::Begin { generation })
@@ -98,23 +111,43 @@ impl Worker {
         Err(RequestError::Invalid { message })
     }
 
-    fn run_resumed_cut_step(
+    fn run_image_step(
         &mut self,
         now: Now,
         shard: ShardId,
-        client: CutClient,
         id: CutId,
         step: CutStep,
     ) -> Result<Response, RequestError> {
-        if !matches!(step, CutStep::Read { .. } | CutStep::CheckServing | CutStep::Release) {
-            let message = format!("step={step:?} must be sent to the leader");
-            return Err(RequestError::Invalid { message });
-        }
         let leader_cuts = self.leaders.get_mut(&shard).map(|leader| &mut leader.cuts);
         let mut all_cuts = self.former_leader_cuts.iter_mut().chain(leader_cuts);
         let cuts = all_cuts.find(|cuts| cuts.contains_cut(shard, id));
-        let cuts = cuts.ok_or_else(|| describe_lost_cut(shard))?;
-        cuts.run_step(now.monotonic, self.config.node, client, id, step)
+        let cuts = cuts.ok_or_else(|| describe_lost_cut(shard));
+        let message = match step {
+            CutStep::Read { chunk_index } => {
+                return cuts?.read_image(now.monotonic, id, chunk_index);
+            }
+            CutStep::CheckImage => return cuts.map(|_| Response::Done),
+            CutStep::Release => {
+                cuts?.release_image(id);
+                return Ok(Response::Done);
+            }
+            CutStep::ObsoletePrepare | CutStep::ObsoleteCapture | CutStep::ObsoleteResume => {
+                "this command is too old to read the cluster's stored data; use the vatwork \
+                 command of the nodes' release"
+                    .to_owned()
+            }
+            _ => format!("step={step:?} must be sent to the leader"),
+        };
+        Err(RequestError::Invalid { message })
+    }
+
+    fn release_clock_reading(&mut self, now: Now, shard: ShardId, reply_to: ReplyAddress) {
+        let reading = ClockReading { boot_id: self.config.boot_id, time_us: now.monotonic.0 };
+        self.release_response(
+            shard,
+            reply_to,
+            Ok(Response::Backup(BackupResponse::Clock(reading))),
+        );
     }
 
     pub(super) fn expire_cuts(&mut self, now: Now) {
@@ -123,6 +156,7 @@ impl Worker {
             cuts.expire_cuts(now.monotonic);
         }
         self.former_leader_cuts.retain(|cuts| !cuts.is_empty());
+        self.feeds.expire_feeds(now.monotonic, &mut self.replicator);
     }
 
     /// The kernel keeps running unless `step` begins a restore.

@@ -1,50 +1,58 @@
-//! One leader's part in consistent cuts.
+//! One leader's part in consistent cuts. See `journal/design/scheduled-cuts.md`.
 //!
-//! A capture is a snapshot of the applied state, and a frame is released only after the writes
-//! that it depends on are applied. Frames released after a capture carry the cut's ID, and their
-//! receiver captures before it accepts them. So no capture holds an effect whose cause is missing
-//! from another. Clients carry no such ID, so responses wait until every shard has captured.
+//! A capture is a position in the log, and optionally an image of the rows at that position.
+//! Invariant: whatever a leader releases after its capture reaches no other group before that
+//! group's capture. A frame carries the cut's ID as a *mark*, and its receiver captures before it
+//! accepts it. Clients carry no mark, so responses wait until the end of the cut's window, by which
+//! time the window of every other group has begun.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
+    ops::ControlFlow,
     sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
-use vatwork_storage::{SnapshotReader, StateStore};
+use vatwork_control::ClusterOutline;
+use vatwork_kernel::CutChecker;
+use vatwork_replication::Replicator;
+use vatwork_storage::StateStore;
 use vatwork_types::{
     MonotonicTime, NodeId, ShardId, TokenId,
-    backup::{BackupResponse, CutId, CutStep},
+    backup::{BackupResponse, CutId, CutWindow, GroupCapture, MAX_HOLD_DURATION},
     overload::Cause,
-    request::{RequestError, Response},
+    request::{ReplyAddress, RequestError, Response},
+    state::{Write, WriteSet},
     state_machine::Output,
     token_debts::TokenDebts,
 };
 
-use super::Event;
+use super::chunk_source::ChunkSource;
 
-/// Of each token.
+/// Of each token, with and without an image each.
 const MAX_CUT_COUNT: usize = 8;
 /// Sending a chunk delays the other responses on its connection's thread.
 const CHUNK_BYTES: usize = 64 << 10;
-/// A background thread reads each chunk, which takes long if it follows many deleted rows.
-const CHUNK_NOT_READY: RequestError = RequestError::from_overload(Cause::NotReady, 2);
-/// Frees the snapshots of a client that has disappeared.
+/// Frees the image of a client that has disappeared.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A cut without an image is kept for this long after its window, to mark frames and for a resend.
+const LINGER_DURATION: Duration = Duration::from_secs(1);
+/// How far ahead a window may end.
+const MAX_LEAD_TIME: Duration = Duration::from_secs(20);
+const MAX_MISSED_CUT_COUNT: usize = 32;
 
-/// Beyond either limit, the responses are released and the backup has to start again.
-const MAX_HOLD_DURATION: Duration = Duration::from_millis(500);
+/// Beyond this, as beyond [`MAX_HOLD_DURATION`], the responses are released and the cut fails.
 const MAX_HELD_BYTES: usize = 16 << 20;
 /// A rate-limited token incurs this multiple of the time for which its cuts hold responses as a
-/// debt, so they hold responses for under 2% of the time.
+/// debt, so they hold responses for under 2% of the time: 31 ms in every 2 s.
 const HOLD_DEBT_FACTOR: u32 = 64;
-/// A token with a larger debt can neither prepare a cut nor begin a hold. This is the debt of one
-/// whole hold, so one expired attempt delays no other, and it is also the longest wait.
+/// A token with a larger debt can neither create a cut nor begin a hold. This is the debt of one
+/// whole hold, and it is also the longest wait.
 const MAX_DEBT: Duration = MAX_HOLD_DURATION.saturating_mul(HOLD_DEBT_FACTOR);
-// Other shards keep their prepared cuts while the client waits for this one.
-const _: () = assert!(MAX_DEBT.as_secs() * 3 / 2 < IDLE_TIMEOUT.as_secs());
+// Other shards keep their prepared cuts while the client waits for this one, and until the window.
+const _: () = assert!(MAX_DEBT.as_secs() + MAX_LEAD_TIME.as_secs() < IDLE_TIMEOUT.as_secs());
 
 /// Who sends the steps of a cut.
 #[derive(Clone, Copy, Default)]
@@ -53,31 +61,50 @@ pub struct CutClient {
     pub is_rate_limited: bool,
 }
 
-/// Whether a cut holds back the shard's responses.
+pub struct CaptureRequest {
+    pub id: CutId,
+    pub client: CutClient,
+    pub reply_to: ReplyAddress,
+    pub window: Option<CutWindow>,
+    pub has_image: bool,
+}
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Hold {
+enum Phase {
     #[default]
-    NotStarted,
-    Until(MonotonicTime),
-    Resumed,
-    Expired,
+    Prepared,
+    Scheduled {
+        earliest: MonotonicTime,
+        latest: MonotonicTime,
+    },
+    /// Captured. The cut fails unless `deadline` is the end of its window.
+    Holding {
+        deadline: MonotonicTime,
+        is_complete: bool,
+    },
+    Finished,
+    Failed,
 }
 
 #[derive(Default)]
 struct Cut {
     client: CutClient,
-    hold: Hold,
+    has_image: bool,
+    phase: Phase,
     expiry_time: MonotonicTime,
-    snapshot: Option<Box<dyn SnapshotReader>>,
-    read_count: u64,
-    /// The result of the latest read, for a resend.
-    last_chunk: Option<Bytes>,
+    /// The request that waits for the end of the window.
+    reply_to: Option<ReplyAddress>,
+    capture: Option<GroupCapture>,
+    image: Option<ChunkSource>,
 }
 
 pub struct Cuts {
+    node: NodeId,
     shard: ShardId,
     state: Arc<dyn StateStore>,
     cuts: BTreeMap<CutId, Cut>,
+    /// The latest marks that arrived before their cuts were scheduled here.
+    missed_cuts: VecDeque<CutId>,
     held_responses: Vec<Output>,
     held_bytes: usize,
     /// It never moves while a response is held, so overlapping cuts cannot extend that wait.
@@ -88,13 +115,15 @@ pub struct Cuts {
 }
 
 impl Cuts {
-    pub fn new(shard: ShardId, state: Arc<dyn StateStore>) -> Self {
-        let (cuts, held_responses, held_bytes, latest_hold_deadline) = Default::default();
-        let (debts, uncharged_hold_start) = Default::default();
+    pub fn new(node: NodeId, shard: ShardId, state: Arc<dyn StateStore>) -> Self {
+        let (cuts, missed_cuts, held_responses, held_bytes) = Default::default();
+        let (latest_hold_deadline, debts, uncharged_hold_start) = Default::default();
         Self {
+            node,
             shard,
             state,
             cuts,
+            missed_cuts,
             held_responses,
             held_bytes,
             latest_hold_deadline,
@@ -103,58 +132,183 @@ impl Cuts {
         }
     }
 
-    /// The cuts that precede a frame released now.
-    pub fn list_captured_cuts(&self) -> Vec<CutId> {
-        self.cuts.iter().filter(|(_, cut)| cut.snapshot.is_some()).map(|(&id, _)| id).collect()
+    fn create_cut(
+        &mut self,
+        now: MonotonicTime,
+        client: CutClient,
+        id: CutId,
+        has_image: bool,
+    ) -> Result<(), RequestError> {
+        let (shard, token) = (self.shard, client.token);
+        if self.cuts.contains_key(&id) {
+            return Ok(());
+        }
+        self.debts.check_debt(now, token, MAX_DEBT)?;
+        let cuts = self.cuts.values();
+        let similar_cuts =
+            cuts.filter(|cut| (cut.client.token, cut.has_image) == (token, has_image));
+        if similar_cuts.count() >= MAX_CUT_COUNT {
+            let message =
+                format!("token={token} has the maximum cut_count={MAX_CUT_COUNT} in shard={shard}");
+            return Err(match has_image {
+                true => RequestError::Conflict { message },
+                false => RequestError::from_overload(Cause::RateLimit, 100),
+            });
+        }
+        let expiry_time = now + IDLE_TIMEOUT;
+        self.cuts.insert(id, Cut { client, has_image, expiry_time, ..Cut::default() });
+        Ok(())
     }
 
-    /// Does nothing unless the cut `id` is prepared and not yet captured.
-    pub fn capture_state(&mut self, now: MonotonicTime, id: CutId) {
-        if let Some(cut) = self.cuts.get_mut(&id).filter(|cut| cut.snapshot.is_none()) {
-            cut.snapshot = Some(self.state.open_snapshot(self.shard));
-            if self.held_responses.is_empty() {
-                self.latest_hold_deadline = now + MAX_HOLD_DURATION;
-            }
-            cut.hold = match self.debts.check_debt(now, cut.client.token, MAX_DEBT) {
-                _ if self.shard == ShardId::CONTROL => Hold::Resumed,
-                Ok(()) => Hold::Until(self.latest_hold_deadline),
-                Err(_) => Hold::Expired,
-            };
+    pub fn prepare_image(
+        &mut self,
+        now: MonotonicTime,
+        client: CutClient,
+        id: CutId,
+    ) -> Result<(), RequestError> {
+        self.create_cut(now, client, id, true)
+    }
+
+    /// Unless it fails, [`Self::poll_confirmation`] later returns the response.
+    pub fn schedule_capture(
+        &mut self,
+        now: MonotonicTime,
+        CaptureRequest { id, client, reply_to, window, has_image }: CaptureRequest,
+    ) -> Result<(), RequestError> {
+        let shard = self.shard;
+        if let Some(cut) = self.cuts.get_mut(&id).filter(|cut| cut.phase != Phase::Prepared) {
+            cut.reply_to = Some(reply_to);
+            return Ok(());
         }
+        let (earliest, latest) = window.map_or((now, now), |window| {
+            (MonotonicTime(window.earliest_us), MonotonicTime(window.latest_us))
+        });
+        if latest < earliest || latest > (earliest + MAX_HOLD_DURATION).min(now + MAX_LEAD_TIME) {
+            let message = format!(
+                "window={window:?} must last at most {MAX_HOLD_DURATION:?}, and end within \
+                 {MAX_LEAD_TIME:?}"
+            );
+            return Err(RequestError::Invalid { message });
+        }
+        if earliest < now || self.missed_cuts.contains(&id) {
+            let message = format!("the leader of shard={shard} learned of the cut too late");
+            return Err(RequestError::NotFound { message });
+        }
+        if !has_image {
+            self.create_cut(now, client, id, false)?;
+        }
+        let cut = self.cuts.get_mut(&id).ok_or_else(|| describe_lost_cut(shard))?;
+        (cut.phase, cut.reply_to) = (Phase::Scheduled { earliest, latest }, Some(reply_to));
+        cut.expiry_time = latest + if cut.has_image { IDLE_TIMEOUT } else { LINGER_DURATION };
+        Ok(())
+    }
+
+    /// The cuts that precede a frame released now.
+    pub fn list_captured_cuts(&self) -> Vec<CutId> {
+        self.cuts.iter().filter(|(_, cut)| cut.capture.is_some()).map(|(&id, _)| id).collect()
+    }
+
+    /// Call this before the machine gets a frame with the marks `ids`.
+    pub fn handle_marks(&mut self, now: MonotonicTime, ids: &[CutId], replicator: &Replicator) {
+        for &id in ids {
+            match self.cuts.get(&id).map_or(Phase::Prepared, |cut| cut.phase) {
+                Phase::Scheduled { latest, .. } => self.capture_state(now, id, latest, replicator),
+                Phase::Prepared if !self.missed_cuts.contains(&id) => {
+                    self.missed_cuts.truncate(MAX_MISSED_CUT_COUNT - 1);
+                    self.missed_cuts.push_front(id);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Call this before entries are applied.
+    pub fn capture_due_cuts(&mut self, now: MonotonicTime, replicator: &Replicator) {
+        while let Some((id, latest)) = self.cuts.iter().find_map(|(&id, cut)| match cut.phase {
+            Phase::Scheduled { earliest, latest } if earliest <= now => Some((id, latest)),
+            _ => None,
+        }) {
+            self.capture_state(now, id, latest, replicator);
+        }
+    }
+
+    fn capture_state(
+        &mut self,
+        now: MonotonicTime,
+        id: CutId,
+        latest: MonotonicTime,
+        replicator: &Replicator,
+    ) {
+        if self.held_responses.is_empty() {
+            self.latest_hold_deadline = now + MAX_HOLD_DURATION;
+        }
+        let position = replicator.get_applied_position(self.shard).expect("a leader has a replica");
+        let summary = self.read_summary();
+        let cut = self.cuts.get_mut(&id).expect("the caller found the cut");
+        cut.capture = Some(GroupCapture { holder: self.node, position, summary, outage: None });
+        cut.image = cut
+            .has_image
+            .then(|| ChunkSource::new(self.state.open_snapshot(self.shard), CHUNK_BYTES));
+        let deadline = match self.debts.check_debt(now, cut.client.token, MAX_DEBT) {
+            Ok(()) => latest.min(self.latest_hold_deadline),
+            Err(_) => latest.min(now),
+        };
+        cut.phase = Phase::Holding { deadline, is_complete: deadline == latest };
+    }
+
+    fn read_summary(&self) -> Bytes {
+        let prefixes = match self.shard {
+            ShardId::CONTROL => ClusterOutline::KEY_PREFIXES,
+            _ => CutChecker::KEY_PREFIXES,
+        };
+        let (reader, mut summary) = (self.state.create_reader(self.shard), WriteSet::default());
+        for prefix in prefixes {
+            let (last_byte, leading_bytes) = prefix.split_last().expect("a prefix is not empty");
+            reader.scan(prefix, &[leading_bytes, &[last_byte + 1]].concat(), &mut |key, value| {
+                summary.push(Write::Put { key, value });
+                ControlFlow::Continue(())
+            });
+        }
+        summary.into_bytes()
     }
 
     /// Call this before a hold ends. Time in which no response waits costs nothing.
     fn charge_holds(&mut self, now: MonotonicTime) {
         if let Some(start) = self.uncharged_hold_start {
-            let holding_cuts = self
-                .cuts
-                .values()
-                .filter(|cut| cut.client.is_rate_limited && matches!(cut.hold, Hold::Until(_)));
-            for token in BTreeSet::from_iter(holding_cuts.map(|cut| cut.client.token)) {
-                // A pause of the process is not the token's doing.
-                let duration = now.duration_since(start).min(MAX_HOLD_DURATION);
+            let holding_cuts = self.cuts.values().filter_map(|cut| match cut.phase {
+                Phase::Holding { deadline, .. } if cut.client.is_rate_limited => {
+                    Some((cut.client.token, deadline))
+                }
+                _ => None,
+            });
+            // The last deadline of a token counts. A pause of the process beyond it does not.
+            for (token, deadline) in BTreeMap::from_iter(BTreeSet::from_iter(holding_cuts)) {
+                let duration = now.min(deadline).duration_since(start);
                 self.debts.add_debt(now, token, duration * HOLD_DEBT_FACTOR);
             }
         }
         self.uncharged_hold_start = (!self.held_responses.is_empty()).then_some(now);
     }
 
-    fn find_hold_deadline(&self) -> Option<MonotonicTime> {
-        let deadlines = self.cuts.values().filter_map(|cut| match cut.hold {
-            Hold::Until(deadline) => Some(deadline),
-            _ => None,
+    pub fn is_holding(&self) -> bool {
+        self.cuts.values().any(|cut| matches!(cut.phase, Phase::Holding { .. }))
+    }
+
+    /// When a window ends. None needs a turn at its start, because only a turn changes the state.
+    pub fn get_deadline(&self) -> Option<MonotonicTime> {
+        let deadlines = self.cuts.values().filter_map(|cut| match cut.phase {
+            Phase::Prepared => None,
+            Phase::Scheduled { latest: deadline, .. } | Phase::Holding { deadline, .. } => {
+                Some(deadline)
+            }
+            Phase::Finished | Phase::Failed => cut.reply_to.map(|_| MonotonicTime::default()),
         });
         deadlines.min()
     }
 
-    /// When `release_responses` is due.
-    pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        self.held_responses.first().map(|_| self.find_hold_deadline().unwrap_or_default())
-    }
-
-    /// Removes the responses from `outputs` if they must wait, or follow one that does.
-    pub fn hold_responses(&mut self, outputs: &mut Vec<Output>) {
-        if self.held_responses.is_empty() && self.find_hold_deadline().is_none() {
+    /// Removes the responses from `outputs` if they must wait.
+    pub fn hold_responses(&mut self, now: MonotonicTime, outputs: &mut Vec<Output>) {
+        if !self.is_holding() {
             return;
         }
         self.held_responses.extend(outputs.extract_if(.., |output| {
@@ -163,33 +317,77 @@ impl Cuts {
             self.held_bytes += postcard::serialize_with_flavor(response, counter).unwrap_or(0);
             true
         }));
+        self.charge_holds(now);
     }
 
-    /// Ends the holds that have reached a limit, and releases the responses if none remains.
-    pub fn release_responses(&mut self, now: MonotonicTime, events: &mut Vec<Event>) {
+    /// Ends the holds that are due or have reached a limit. Returns the responses if none remains.
+    pub fn release_responses(&mut self, now: MonotonicTime) -> Vec<Output> {
         self.charge_holds(now);
         for cut in self.cuts.values_mut() {
-            if let Hold::Until(deadline) = cut.hold
-                && (deadline <= now || self.held_bytes > MAX_HELD_BYTES)
-            {
-                cut.hold = Hold::Expired;
+            let Phase::Holding { deadline, is_complete } = cut.phase else { continue };
+            if deadline <= now && is_complete {
+                cut.phase = Phase::Finished;
+            } else if deadline <= now || self.held_bytes > MAX_HELD_BYTES {
+                cut.phase = Phase::Failed;
             }
         }
-        if !self.held_responses.is_empty() && self.find_hold_deadline().is_none() {
-            (self.held_bytes, self.uncharged_hold_start) = (0, None);
-            let outputs = mem::take(&mut self.held_responses);
-            events.push(Event::Released { shard: self.shard, outputs, cuts: Vec::new() });
+        if self.is_holding() {
+            return Vec::new();
         }
+        (self.held_bytes, self.uncharged_hold_start) = (0, None);
+        mem::take(&mut self.held_responses)
+    }
+
+    /// The response to a capture whose hold has ended. It must wait for a commit.
+    pub fn poll_confirmation(&mut self) -> Option<(ReplyAddress, Response)> {
+        let ended_cuts = self.cuts.values_mut();
+        let mut ended_cuts =
+            ended_cuts.filter(|cut| matches!(cut.phase, Phase::Finished | Phase::Failed));
+        let (reply_to, cut) = ended_cuts.find_map(|cut| Some((cut.reply_to.take()?, cut)))?;
+        let response = match cut.capture.clone().filter(|_| cut.phase == Phase::Finished) {
+            Some(capture) => Response::Backup(BackupResponse::Captured(Box::new(capture))),
+            None => {
+                let shard = self.shard;
+                let message = format!("shard={shard} reached a limit on holding its responses");
+                Response::Refused(RequestError::NotFound { message })
+            }
+        };
+        Some((reply_to, response))
+    }
+
+    pub fn read_image(
+        &mut self,
+        now: MonotonicTime,
+        id: CutId,
+        chunk_index: u64,
+    ) -> Result<Response, RequestError> {
+        let cut = self.cuts.get_mut(&id).filter(|cut| cut.phase == Phase::Finished);
+        let response = cut.and_then(|cut| {
+            let image = cut.image.as_mut().filter(|image| image.has_chunk(chunk_index))?;
+            cut.expiry_time = now + IDLE_TIMEOUT;
+            image.read_chunk(chunk_index).ok()
+        });
+        response.ok_or_else(|| describe_lost_cut(self.shard))
+    }
+
+    /// The cut itself remains until its hold has ended and its client has been answered.
+    pub fn release_image(&mut self, id: CutId) {
+        if let Some(cut) = self.cuts.get_mut(&id) {
+            (cut.has_image, cut.image, cut.expiry_time) = Default::default();
+        }
+        self.expire_cuts(MonotonicTime::default());
     }
 
     pub fn expire_cuts(&mut self, now: MonotonicTime) {
-        self.cuts.retain(|_, cut| now < cut.expiry_time);
+        self.cuts.retain(|_, cut| now < cut.expiry_time || cut.reply_to.is_some());
     }
 
-    /// What outlasts a leadership: the captures that only remain to be read.
-    pub fn into_resumed_cuts(mut self) -> Self {
-        self.cuts.retain(|_, cut| cut.hold == Hold::Resumed);
-        Self { cuts: self.cuts, ..Self::new(self.shard, self.state) }
+    /// What outlasts a leadership: the images that only remain to be read.
+    pub fn into_images(mut self) -> Self {
+        self.cuts.retain(|_, cut| {
+            cut.phase == Phase::Finished && cut.image.is_some() && cut.reply_to.is_none()
+        });
+        Self { cuts: self.cuts, ..Self::new(self.node, self.shard, self.state) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -198,68 +396,6 @@ impl Cuts {
 
     pub fn contains_cut(&self, shard: ShardId, id: CutId) -> bool {
         self.shard == shard && self.cuts.contains_key(&id)
-    }
-
-    pub fn run_step(
-        &mut self,
-        now: MonotonicTime,
-        node: NodeId,
-        client: CutClient,
-        id: CutId,
-        step: CutStep,
-    ) -> Result<Response, RequestError> {
-        let (shard, token) = (self.shard, client.token);
-        if step == CutStep::ObsoletePrepare {
-            let message = "this command is too old to read the cluster's stored data; use the \
-                           vatwork command of the nodes' release";
-            return Err(RequestError::Invalid { message: message.into() });
-        }
-        self.charge_holds(now);
-        if step == CutStep::Prepare && !self.cuts.contains_key(&id) {
-            self.debts.check_debt(now, token, MAX_DEBT)?;
-            if self.cuts.values().filter(|cut| cut.client.token == token).count() == MAX_CUT_COUNT {
-                let message = format!(
-                    "token={token} has the maximum cut_count={MAX_CUT_COUNT} in shard={shard}"
-                );
-                return Err(RequestError::Conflict { message });
-            }
-            self.cuts.insert(id, Cut { client, ..Cut::default() });
-        }
-        let cut = self.cuts.get_mut(&id).ok_or_else(|| describe_lost_cut(shard))?;
-        cut.expiry_time = now + IDLE_TIMEOUT;
-        match step {
-            CutStep::Prepare | CutStep::ObsoletePrepare | CutStep::CheckServing => {}
-            CutStep::Capture => self.capture_state(now, id),
-            CutStep::Resume => match cut.hold {
-                Hold::Until(_) | Hold::Resumed => {
-                    cut.hold = Hold::Resumed;
-                    return Ok(Response::Backup(BackupResponse::Holder(node)));
-                }
-                Hold::NotStarted | Hold::Expired => return Err(describe_lost_cut(shard)),
-            },
-            CutStep::Read { chunk_index } => {
-                return cut.read_chunk(chunk_index).ok_or_else(|| describe_lost_cut(shard));
-            }
-            CutStep::Release => drop(self.cuts.remove(&id)),
-        }
-        Ok(Response::Done)
-    }
-}
-
-impl Cut {
-    /// `None` if the client has not been reading this snapshot, or if its rows are damaged.
-    fn read_chunk(&mut self, chunk_index: u64) -> Option<Response> {
-        if chunk_index == self.read_count {
-            let snapshot = self.snapshot.as_mut()?;
-            if !snapshot.prefetch_chunk(CHUNK_BYTES) {
-                return (!snapshot.is_damaged()).then_some(Response::Refused(CHUNK_NOT_READY));
-            }
-            self.last_chunk = snapshot.read_chunk(CHUNK_BYTES);
-            self.read_count += 1;
-        }
-        let chunk = self.last_chunk.clone().map(BackupResponse::Chunk);
-        (self.read_count.checked_sub(1) == Some(chunk_index))
-            .then(|| chunk.map_or(Response::Done, Response::Backup))
     }
 }
 

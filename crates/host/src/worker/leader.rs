@@ -8,6 +8,7 @@ use vatwork_kernel::{Kernel, ShardLoader};
 use vatwork_replication::Replicator;
 use vatwork_types::{
     MonotonicTime, Now, ShardId,
+    backup::BackupResponse,
     format::{Migrator, RowTranslation},
     overload::Cause,
     request::{ReplyAddress, Request, RequestBody, RequestError, Response},
@@ -154,9 +155,6 @@ impl Leader {
         if !matches!(input, LeaderInput::Frame { is_background: true, .. }) {
             self.batch.mark_urgent(now.monotonic);
         }
-        if let LeaderInput::Frame { cuts, .. } = &input {
-            cuts.iter().for_each(|&cut| self.cuts.capture_state(now.monotonic, cut));
-        }
         match (self.get_machine_mut(), input) {
             (_, LeaderInput::Request(request)) => return self.handle_request(now, request),
             (Machine::Kernel(kernel), LeaderInput::Frame { source, payload, .. }) => {
@@ -191,6 +189,33 @@ impl Leader {
         None
     }
 
+    /// Captures the cuts whose windows have begun, and confirms those whose windows have ended.
+    pub fn advance_cuts(
+        &mut self,
+        now: MonotonicTime,
+        replicator: &Replicator,
+        events: &mut Vec<Event>,
+    ) {
+        if self.cuts.is_empty() {
+            return;
+        }
+        self.cuts.capture_due_cuts(now, replicator);
+        let outputs = self.cuts.release_responses(now);
+        self.release_maps(events);
+        if !outputs.is_empty() {
+            events.push(Event::Released { shard: self.shard, outputs, cuts: Vec::new() });
+        }
+        while let Some((reply_to, mut response)) = self.cuts.poll_confirmation() {
+            if let Response::Backup(BackupResponse::Captured(capture)) = &mut response
+                && let Machine::Kernel(kernel) = &self.machine
+            {
+                capture.outage = kernel.describe_forced_recovery();
+            }
+            // The commit shows that no successor was elected before the end of the window.
+            self.get_machine_mut().send_response(reply_to, response);
+        }
+    }
+
     fn should_propose(&self, replicator: &Replicator) -> bool {
         let urgent_entries = self.uncommitted_entries.iter().filter(|entry| entry.is_urgent);
         let pipeline = Pipeline {
@@ -211,7 +236,6 @@ impl Leader {
         events: &mut Vec<Event>,
         counters: &mut ProposalCounters,
     ) {
-        self.cuts.release_responses(now.monotonic, events);
         if !self.should_propose(replicator)
             || self.batch.can_grow(now.monotonic, || self.get_slice_deadline())
         {
@@ -280,7 +304,7 @@ impl Leader {
         self.get_machine_mut().as_dyn_mut().handle_applied(now, batch_number);
         // The map goes first, so that no response refers to a map that this node lacks.
         self.release_maps(events);
-        self.cuts.hold_responses(&mut outputs);
+        self.cuts.hold_responses(now.monotonic, &mut outputs);
         if !outputs.is_empty() {
             let cuts = self.cuts.list_captured_cuts();
             events.push(Event::Released { shard: self.shard, outputs, cuts });
@@ -288,7 +312,10 @@ impl Leader {
     }
 
     pub fn release_maps(&mut self, events: &mut Vec<Event>) {
-        if let Machine::Controller(controller) = &mut self.machine {
+        // A map informs shards and clients of writes, so a cut holds it like a response.
+        if let Machine::Controller(controller) = &mut self.machine
+            && !self.cuts.is_holding()
+        {
             events.extend(
                 std::iter::from_fn(|| controller.poll_committed_map()).map(Event::MapCommitted),
             );

@@ -36,7 +36,7 @@ impl Worker {
                     .unwrap_or_else(|| self.create_machine(now, shard, term)),
                 self.create_translation(shard),
                 self.config.pipeline_depth,
-                Cuts::new(shard, self.state.clone()),
+                Cuts::new(self.config.node, shard, self.state.clone()),
             );
             leader.release_maps(&mut self.events);
             self.leaders.insert(shard, leader);
@@ -51,7 +51,7 @@ impl Worker {
         self.pending_terms.remove(&shard);
         self.migrations.handle_leadership_lost(shard);
         let leader = self.leaders.remove(&shard);
-        self.former_leader_cuts.extend(leader.map(|leader| leader.cuts.into_resumed_cuts()));
+        self.former_leader_cuts.extend(leader.map(|leader| leader.cuts.into_images()));
         self.events.push(Event::LeadershipLost { shard });
     }
 

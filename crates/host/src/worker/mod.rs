@@ -2,9 +2,11 @@
 
 mod backlog;
 mod backup;
+mod chunk_source;
 mod cuts;
 mod disk_spaces;
 mod failback;
+mod feeds;
 mod leader;
 mod leadership;
 mod migration;
@@ -28,6 +30,7 @@ use bytes::Bytes;
 use cuts::Cuts;
 pub(crate) use cuts::describe_lost_cut;
 use failback::Failback;
+use feeds::Feeds;
 pub(crate) use leader::refuse_overload;
 use leader::{Leader, Machine};
 use leadership::set_kernel_shards;
@@ -74,6 +77,7 @@ pub struct Worker {
     live_peers: BTreeMap<NodeId, u64>,
     leaders: BTreeMap<ShardId, Leader>,
     former_leader_cuts: Vec<Cuts>,
+    feeds: Feeds,
     /// The term of each leadership whose state machine has not been created yet.
     pending_terms: BTreeMap<ShardId, u64>,
     has_lease: bool,
@@ -115,6 +119,7 @@ impl Worker {
             live_peers: BTreeMap::new(),
             leaders: BTreeMap::new(),
             former_leader_cuts: Vec::new(),
+            feeds: Feeds::default(),
             disk_spaces: Arc::default(),
             pending_terms: BTreeMap::new(),
             has_lease: false,
@@ -299,6 +304,12 @@ impl Worker {
         {
             return self.handle_backup_request(now, shard, reply_to, principal, request);
         }
+        if let LeaderInput::Frame { cuts, .. } = &input
+            && !cuts.is_empty()
+            && let Some(leader) = self.leaders.get_mut(&shard)
+        {
+            leader.cuts.handle_marks(now.monotonic, cuts, &self.replicator);
+        }
         if let Some(wasm) = input.get_uploaded_module() {
             self.engine.precompile_module(wasm.clone());
         }
@@ -419,6 +430,10 @@ impl Worker {
     }
 
     fn run_replication_step(&mut self, now: Now) {
+        // Only this step applies entries, so a cut that is due captures before it.
+        for leader in self.leaders.values_mut() {
+            leader.advance_cuts(now.monotonic, &self.replicator, &mut self.events);
+        }
         self.replicator.run_step(now.monotonic);
         self.handle_replication_events(now);
     }

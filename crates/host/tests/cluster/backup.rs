@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatwork_control::{ClusterOutline, encode_map_rows};
+use vatwork_control::{encode_map_rows, select_archived_rows};
 use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
@@ -86,7 +86,7 @@ fn expected_failure_of_spawn_by_a_new_leader_without_the_restored_map() {
     archived_map.shards.get_mut(&dedicated_shard).unwrap().is_dedicated = true;
     let rows = encode_map_rows(&archived_map);
     let rows = Vec::from_iter(rows.iter().map(|(key, value)| (&key[..], &value[..])));
-    let chunk = ClusterOutline::default().select_early_rows(&rows).into_bytes();
+    let chunk = select_archived_rows(&rows).into_bytes();
     send_request(&mut cluster, ShardId::CONTROL, create_begin_request(1, FormatVersion::CURRENT));
     for shard in [dedicated_shard, spawning_shard] {
         run_step(&mut cluster, shard, RestoreStep::Begin { generation: 1 });

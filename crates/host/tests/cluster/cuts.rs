@@ -1,11 +1,16 @@
-//! A shard holds back its responses between its capture and that of every other shard.
+//! A leader captures at the start of a cut's window, and holds its responses until the end.
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use vatwork_kernel::CutChecker;
 use vatwork_sim::cluster::{Cluster, OPERATOR};
+use vatwork_storage::LogStore;
 use vatwork_types::{
     ClientId, NodeId, ShardId, TokenId,
-    backup::{BackupRequest, BackupResponse, CutId, CutStep},
+    backup::{
+        BackupRequest, BackupResponse, CutId, CutStep, CutWindow, GroupCapture, decode_chunk,
+    },
     cluster_map::{Grant, TokenRecord},
     control::ControlRequest,
     inspect::Query,
@@ -14,96 +19,233 @@ use vatwork_types::{
 
 use crate::{client::Counter, setup::start_cluster};
 
-const RESUMED: Response = Response::Backup(BackupResponse::Holder(NodeId(1)));
+fn run_cut_step(cluster: &mut Cluster, shard: ShardId, id: CutId, step: CutStep) -> Response {
+    let body = RequestBody::Backup(shard, BackupRequest::Cut(id, step));
+    cluster.execute_request(NodeId(2), OPERATOR, body)
+}
 
-fn run_cut_step(cluster: &mut Cluster, id: CutId, step: CutStep) -> Response {
+/// A window of the leader of `shard`. Its bounds are in milliseconds from now.
+pub fn create_window(cluster: &mut Cluster, shard: ShardId, bounds_ms: [u64; 2]) -> CutWindow {
+    let response = run_cut_step(cluster, shard, CutId(0), CutStep::ReadClock);
+    let Response::Backup(BackupResponse::Clock(reading)) = response else {
+        panic!("response={response:?}")
+    };
+    let [earliest_us, latest_us] = bounds_ms.map(|bound_ms| reading.time_us + 1000 * bound_ms);
+    CutWindow { boot_id: reading.boot_id, earliest_us, latest_us }
+}
+
+/// Returns the ID of the request, which the leader of `shard` accepts from its own node.
+pub fn submit_capture(
+    cluster: &mut Cluster,
+    principal: Principal,
+    (shard, id): (ShardId, CutId),
+    window: CutWindow,
+) -> u64 {
+    let step = CutStep::Capture { window: Some(window), has_image: false };
+    let body = RequestBody::Backup(shard, BackupRequest::Cut(id, step));
+    cluster.submit_request(cluster.get_leader(shard).unwrap(), principal, body)
+}
+
+fn schedule_capture(cluster: &mut Cluster, shard: ShardId, id: CutId, bounds_ms: [u64; 2]) -> u64 {
+    let window = create_window(cluster, shard, bounds_ms);
+    submit_capture(cluster, OPERATOR, (shard, id), window)
+}
+
+/// `None` if the cut has failed.
+pub fn wait_for_capture(cluster: &mut Cluster, request_id: u64) -> Option<GroupCapture> {
+    match cluster.wait_for_response(request_id).0 {
+        Response::Backup(BackupResponse::Captured(capture)) => Some(*capture),
+        Response::Refused(RequestError::NotFound { .. }) => None,
+        response => panic!("response={response:?}"),
+    }
+}
+
+/// Captures shard 1 at once.
+pub fn capture_image(cluster: &mut Cluster, id: CutId) -> GroupCapture {
+    assert_eq!(run_cut_step(cluster, ShardId(1), id, CutStep::Prepare), Response::Done);
+    let step = CutStep::Capture { window: None, has_image: true };
     let body = RequestBody::Backup(ShardId(1), BackupRequest::Cut(id, step));
-    let request_id = cluster.submit_request(NodeId(1), OPERATOR, body);
-    cluster.wait_for_response(request_id).0
+    let request_id = cluster.submit_request(NodeId(2), OPERATOR, body);
+    wait_for_capture(cluster, request_id).unwrap()
 }
 
-/// Also returns the ID of a call that has waited 100 ms since the capture.
-fn call_captured_shard() -> (Cluster, Counter, u64) {
+/// Reads from shard 1. An error is the response that ended the read.
+pub fn read_chunks(
+    cluster: &mut Cluster,
+    create_request: impl Fn(u64) -> BackupRequest,
+) -> Result<Vec<Bytes>, Box<Response>> {
+    let mut chunks = Vec::new();
+    loop {
+        let body = RequestBody::Backup(ShardId(1), create_request(chunks.len() as u64));
+        let response = cluster.execute_request(NodeId(2), OPERATOR, body.clone());
+        match response.clone() {
+            Response::Backup(BackupResponse::Chunk(chunk)) => chunks.push(chunk),
+            Response::Done => return Ok(chunks),
+            response => return Err(response.into()),
+        }
+        assert!(cluster.execute_request(NodeId(2), OPERATOR, body) == response, "a resend differs");
+    }
+}
+
+pub fn read_image(
+    cluster: &mut Cluster,
+    holder: NodeId,
+    id: CutId,
+) -> Result<Vec<Bytes>, Box<Response>> {
+    read_chunks(cluster, |chunk_index| {
+        BackupRequest::CapturedCut(holder, id, CutStep::Read { chunk_index })
+    })
+}
+
+fn start_counter() -> (Cluster, Counter) {
     let mut cluster = start_cluster(3);
-    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
-    for step in [CutStep::Prepare, CutStep::Capture] {
-        assert_eq!(run_cut_step(&mut cluster, CutId(1), step), Response::Done);
-    }
-    let request_id = counter.submit_increment(&mut cluster);
-    cluster.run_for(Duration::from_millis(100));
-    assert!(!cluster.has_response(request_id));
-    (cluster, counter, request_id)
+    let counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
+    (cluster, counter)
 }
 
 #[test]
-fn no_client_sees_an_effect_after_the_capture_until_the_shard_resumes() {
-    let (mut cluster, mut counter, request_id) = call_captured_shard();
-    for _ in 0..2 {
-        assert_eq!(run_cut_step(&mut cluster, CutId(1), CutStep::Resume), RESUMED);
-        assert!(cluster.has_response(request_id));
+fn response_is_held_only_within_the_window_and_without_a_further_request() {
+    let (mut cluster, mut counter) = start_counter();
+    let capture_id = schedule_capture(&mut cluster, ShardId(1), CutId(1), [50, 150]);
+    for (duration_ms, is_answered) in [(60, true), (80, false), (20, true)] {
+        let request_id = counter.submit_increment(&mut cluster);
+        cluster.run_for(Duration::from_millis(duration_ms));
+        assert_eq!(cluster.has_response(request_id), is_answered, "duration_ms={duration_ms}");
     }
+    assert!(wait_for_capture(&mut cluster, capture_id).is_some());
     counter.verify_increments(&mut cluster);
 }
 
+/// The client calls shard 1 after its capture, and then shard 2. Both windows contain one instant.
 #[test]
-fn shard_resumes_without_its_backup_client_and_then_refuses_the_cut() {
-    let (mut cluster, mut counter, request_id) = call_captured_shard();
-    cluster.run_for(Duration::from_millis(450));
-    assert!(cluster.has_response(request_id));
-    let response = run_cut_step(&mut cluster, CutId(1), CutStep::Resume);
+fn cut_lacks_an_effect_whose_cause_a_client_has_carried() {
+    let (mut cluster, mut source) = start_counter();
+    let mut target = Counter::deploy(&mut cluster, NodeId(2), ShardId(2), ShardId(2));
+    let source_id = schedule_capture(&mut cluster, ShardId(1), CutId(1), [10, 110]);
+    let target_id = schedule_capture(&mut cluster, ShardId(2), CutId(1), [100, 200]);
+    cluster.run_for(Duration::from_millis(20));
+    let indexes = [(1, &mut source), (2, &mut target)].map(|(id, counter)| {
+        let index = get_last_index(&cluster, NodeId(id), ShardId(id));
+        counter.verify_increments(&mut cluster);
+        index
+    });
+    for (request_id, index) in [source_id, target_id].into_iter().zip(indexes) {
+        assert!(wait_for_capture(&mut cluster, request_id).unwrap().position.index <= index);
+    }
+}
+
+fn get_last_index(cluster: &Cluster, node: NodeId, shard: ShardId) -> u64 {
+    cluster.disks[&node].log.load_replica(shard).unwrap().entry_indexes.end - 1
+}
+
+#[test]
+fn shard_captures_before_it_accepts_a_marked_frame_or_refuses_the_cut() {
+    for is_receiver_scheduled in [true, false] {
+        let (mut cluster, shards) = (start_cluster(3), [ShardId(1), ShardId(2)]);
+        let mut counter = Counter::deploy(&mut cluster, NodeId(1), shards[0], shards[1]);
+        let window = create_window(&mut cluster, shards[1], [200, 300]);
+        let submit_receiver = |cluster: &mut Cluster| {
+            submit_capture(cluster, OPERATOR, (shards[1], CutId(1)), window)
+        };
+        let sender_id = schedule_capture(&mut cluster, shards[0], CutId(1), [10, 250]);
+        let receiver_id = is_receiver_scheduled.then(|| submit_receiver(&mut cluster));
+        cluster.run_for(Duration::from_millis(20));
+        counter.submit_increments(&mut cluster, 1, Duration::from_millis(50));
+        let receiver_id = receiver_id.unwrap_or_else(|| submit_receiver(&mut cluster));
+
+        let captures = [sender_id, receiver_id].map(|id| wait_for_capture(&mut cluster, id));
+        assert_eq!(captures[1].is_some(), is_receiver_scheduled);
+        if let [Some(sender), Some(receiver)] = captures {
+            let mut checker = CutChecker::new(shards);
+            for (shard, capture) in shards.into_iter().zip([sender, receiver]) {
+                checker.add_rows(shard, &decode_chunk(&capture.summary).unwrap()).unwrap();
+            }
+            assert_eq!(checker.check_channels(), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn leader_refuses_a_window_that_has_begun_is_too_long_or_is_for_another_process() {
+    let (mut cluster, _) = start_counter();
+    let window = create_window(&mut cluster, ShardId(1), [1000, 1010]);
+    let mut send_window = |window| {
+        let request_id = submit_capture(&mut cluster, OPERATOR, (ShardId(1), CutId(1)), window);
+        cluster.wait_for_response(request_id).0
+    };
+    let start_us = window.earliest_us - 1_000_000;
+    let response =
+        send_window(CutWindow { earliest_us: start_us, latest_us: start_us + 100_000, ..window });
     assert!(matches!(response, Response::Refused(RequestError::NotFound { .. })), "{response:?}");
-    counter.verify_increments(&mut cluster);
+    for (earliest_us, latest_us) in
+        [(window.earliest_us, window.earliest_us + 501_000), (u64::MAX, u64::MAX), (u64::MAX, 0)]
+    {
+        let response = send_window(CutWindow { earliest_us, latest_us, ..window });
+        assert!(
+            matches!(response, Response::Refused(RequestError::Invalid { .. })),
+            "{response:?}"
+        );
+    }
+    let response = send_window(CutWindow { boot_id: !window.boot_id, ..window });
+    assert!(matches!(response, Response::Backup(BackupResponse::Clock(_))), "{response:?}");
+}
+
+/// Its successor may have answered clients before the instant of the cut.
+#[test]
+fn leader_that_is_isolated_before_its_window_confirms_no_capture() {
+    let (mut cluster, _) = start_counter();
+    let request_id = schedule_capture(&mut cluster, ShardId(1), CutId(1), [20, 30]);
+    cluster.run_for(Duration::from_millis(10));
+    cluster.isolate_node(NodeId(1));
+    cluster.run_for(Duration::from_secs(5));
+    assert!(!cluster.has_response(request_id));
 }
 
 #[test]
 fn overlapping_cuts_do_not_extend_the_hold_of_a_response() {
-    let (mut cluster, mut counter, request_id) = call_captured_shard();
-    let prepare = BackupRequest::Cut(CutId(2), CutStep::Prepare);
-    cluster.submit_request(NodeId(1), OPERATOR, RequestBody::Backup(ShardId(1), prepare));
-    cluster.run_for(Duration::from_millis(300));
-    assert_eq!(run_cut_step(&mut cluster, CutId(2), CutStep::Capture), Response::Done);
-    cluster.run_for(Duration::from_millis(150));
+    let (mut cluster, mut counter) = start_counter();
+    let capture_ids = [(1, [10, 400]), (2, [300, 700])]
+        .map(|(id, bounds_ms)| schedule_capture(&mut cluster, ShardId(1), CutId(id), bounds_ms));
+    cluster.run_for(Duration::from_millis(20));
+    let request_id = counter.submit_increment(&mut cluster);
+    cluster.run_for(Duration::from_millis(520));
     assert!(cluster.has_response(request_id));
+    assert_eq!(capture_ids.map(|id| wait_for_capture(&mut cluster, id).is_some()), [true, false]);
     counter.verify_increments(&mut cluster);
 }
 
 #[test]
-fn resumed_cut_outlasts_the_leadership_and_the_replica_but_not_the_process() {
+fn image_outlasts_the_leadership_and_the_replica_but_not_the_process() {
     let mut cluster = start_cluster(4);
     let mut counter = Counter::deploy(&mut cluster, NodeId(2), ShardId(1), ShardId(1));
     cluster.run_for(Duration::from_secs(1));
-    for id in [1, 2].map(CutId) {
-        let steps = [CutStep::Prepare, CutStep::Capture, CutStep::Resume];
-        assert_eq!(steps.map(|step| run_cut_step(&mut cluster, id, step))[2], RESUMED);
+    for id in [1, 2, 3].map(CutId) {
+        assert_eq!(capture_image(&mut cluster, id).holder, NodeId(1));
     }
-    let read_chunks = |cluster: &mut Cluster, id| {
-        Vec::from_iter((0..8).map(|chunk_index| {
-            let read = BackupRequest::ResumedCut(NodeId(1), id, CutStep::Read { chunk_index });
-            cluster.execute_request(NodeId(2), OPERATOR, RequestBody::Backup(ShardId(1), read))
-        }))
-    };
-    let expected = read_chunks(&mut cluster, CutId(1));
-    assert!(matches!(expected[..], [Response::Backup(_), .., Response::Done]));
+    let expected = read_image(&mut cluster, NodeId(1), CutId(1)).unwrap();
+    assert!(!expected.is_empty());
 
     let drain = ControlRequest::SetDraining { node: NodeId(1), is_draining: true };
     cluster.execute_control(NodeId(2), drain).unwrap();
     counter.submit_increment(&mut cluster);
     cluster.wait_until(|cluster| cluster.get_statuses()[&NodeId(1)].replicas.is_empty());
-    assert!(read_chunks(&mut cluster, CutId(2)) == expected);
+    assert!(read_image(&mut cluster, NodeId(1), CutId(2)) == Ok(expected));
 
     cluster.crash_node(NodeId(1));
-    let response = read_chunks(&mut cluster, CutId(2)).remove(0);
-    assert!(matches!(response, Response::Refused(RequestError::NotFound { .. })), "{response:?}");
-    cluster.wait_until(|cluster| cluster.get_map().down_nodes.contains(&NodeId(1)));
-    let response = read_chunks(&mut cluster, CutId(2)).remove(7);
-    assert!(matches!(response, Response::Refused(RequestError::NotFound { .. })), "{response:?}");
+    for _ in 0..2 {
+        let response = *read_image(&mut cluster, NodeId(1), CutId(3)).unwrap_err();
+        assert!(
+            matches!(response, Response::Refused(RequestError::NotFound { .. })),
+            "{response:?}"
+        );
+        cluster.wait_until(|cluster| cluster.get_map().down_nodes.contains(&NodeId(1)));
+    }
 }
 
 #[test]
 fn read_that_was_forwarded_to_a_holder_is_answered_after_its_crash() {
     let mut cluster = start_cluster(4);
-    let steps = [CutStep::Prepare, CutStep::Capture, CutStep::Resume];
-    assert_eq!(steps.map(|step| run_cut_step(&mut cluster, CutId(1), step))[2], RESUMED);
+    assert_eq!(capture_image(&mut cluster, CutId(1)).holder, NodeId(1));
     // A change of leader would make the client resend too, so the holder must not lead.
     let drain = ControlRequest::SetDraining { node: NodeId(1), is_draining: true };
     cluster.execute_control(NodeId(2), drain).unwrap();
@@ -111,7 +253,7 @@ fn read_that_was_forwarded_to_a_holder_is_answered_after_its_crash() {
     cluster.run_for(Duration::from_secs(5));
 
     cluster.processes.get_mut(&NodeId(1)).unwrap().is_paused = true;
-    let read = BackupRequest::ResumedCut(NodeId(1), CutId(1), CutStep::Read { chunk_index: 0 });
+    let read = BackupRequest::CapturedCut(NodeId(1), CutId(1), CutStep::Read { chunk_index: 0 });
     let request_id =
         cluster.submit_request(NodeId(2), OPERATOR, RequestBody::Backup(ShardId(1), read));
     cluster.run_for(Duration::from_millis(5));
@@ -144,13 +286,11 @@ fn token_that_repeats_captures_delays_few_calls_and_no_other_backup() {
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
     let principal = create_token(&mut cluster, Grant::Backup);
     for index in 0..300 {
-        let previous = (index.max(2) - 2, CutStep::Release);
-        for (id, step) in [previous, (index, CutStep::Prepare), (index, CutStep::Capture)] {
-            let body = RequestBody::Backup(ShardId(1), BackupRequest::Cut(CutId(id), step));
-            let request_id = cluster.submit_request(NodeId(1), principal, body);
-            cluster.run_for(Duration::from_millis(1));
-            cluster.client.cancel_request(request_id);
-        }
+        let window = create_window(&mut cluster, ShardId(1), [3, 503]);
+        let request_id =
+            submit_capture(&mut cluster, principal, (ShardId(1), CutId(index)), window);
+        cluster.run_for(Duration::from_millis(1));
+        cluster.client.cancel_request(request_id);
         counter.submit_increments(&mut cluster, 20, Duration::from_millis(10));
     }
     let latencies = counter.verify_increments(&mut cluster);
@@ -158,8 +298,7 @@ fn token_that_repeats_captures_delays_few_calls_and_no_other_backup() {
     assert!(latency < Duration::from_millis(10), "simulated p97 latency={latency:?}");
 
     let start_time = cluster.time;
-    let steps = [CutStep::Prepare, CutStep::Capture, CutStep::Resume];
-    assert_eq!(steps.map(|step| run_cut_step(&mut cluster, CutId(1000), step))[2], RESUMED);
+    capture_image(&mut cluster, CutId(1000));
     assert!(cluster.time < start_time + Duration::from_secs(1));
 }
 

@@ -11,6 +11,7 @@ mod failback;
 mod failover;
 mod failures;
 mod fan_in;
+mod feeds;
 mod forced_recovery;
 mod founding;
 mod hold_budget;

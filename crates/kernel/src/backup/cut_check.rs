@@ -44,6 +44,9 @@ pub struct CutChecker {
 }
 
 impl CutChecker {
+    /// The key prefixes of all rows that [`Self::add_rows`] examines.
+    pub const KEY_PREFIXES: &[&[u8]] = &[&[HeaderKey::TAG], &[ChannelKey::TAG], &[RestoreKey::TAG]];
+
     pub fn new(shards: impl IntoIterator<Item = ShardId>) -> Self {
         let peers = shards.into_iter().map(|shard| (ChannelKey(shard).to_bytes(), shard)).collect();
         Self { peers, channels: BTreeMap::new(), incomplete_shards: BTreeSet::new() }

@@ -139,6 +139,7 @@ impl Kernel {
         self.set_time(now);
         if self.has_epoch() && self.get_checkpoint_deadline().is_some() {
             self.store_service_time();
+            self.batch.request_commit();
         }
     }
 

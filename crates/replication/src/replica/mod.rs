@@ -4,6 +4,7 @@
 //! which would let a leader's stalled disk stall the group.
 
 mod apply;
+mod changes;
 mod election;
 mod handover;
 mod histories;
@@ -51,6 +52,8 @@ pub(crate) struct Replica {
     incoming_snapshot: Option<IncomingSnapshot>,
     persistence: Persistence,
     recovery: Recovery,
+    /// The entries after each of these are retained for a reader of changes.
+    feed_indexes: Vec<u64>,
     /// The replica ignores the leaders and candidates of every history below this one.
     min_history_number: u64,
     election: Election,

@@ -116,6 +116,7 @@ impl Replica {
             incoming_snapshot: None,
             recovery: Default::default(),
             min_history_number: 0,
+            feed_indexes: Vec::new(),
             election: Default::default(),
             leadership: Default::default(),
             deadline: Some(environment.now),

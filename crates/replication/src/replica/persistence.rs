@@ -208,6 +208,7 @@ impl Replica {
         self.raft.mut_store().evict_entries(persisted_index, environment.config.max_cache_bytes);
 
         let retained_index = if self.has_state { self.get_retained_index(environment) } else { 0 };
+        let retained_index = retained_index.min(self.update_feed_retention(environment));
         let (log, index) = (self.raft.store(), unneeded_index.min(retained_index));
         self.persistence.reclaimable_index =
             log.part_runs.find_run(index).map_or(index, |run| run.start - 1);

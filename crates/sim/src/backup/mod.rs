@@ -2,6 +2,8 @@
 //! client needs sockets and timers, and shares its row selection and its consistency check.
 
 mod capture;
+mod cuts;
+mod feed;
 mod restore;
 
 use std::collections::BTreeMap;
@@ -14,7 +16,7 @@ use vatwork_types::{
     request::{RequestBody, RequestError, Response},
 };
 
-pub use self::{capture::run_backup, restore::run_restore};
+pub use self::{capture::run_backup, feed::apply_chunks, restore::run_restore};
 use crate::{model::Cut, workload::TaskContext};
 
 #[derive(Default)]

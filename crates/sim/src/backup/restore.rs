@@ -15,9 +15,8 @@ use vatwork_types::{
 };
 
 use super::{
-    Archive, TransientError, broadcast_step,
-    capture::{decode_rows, read_outline},
-    format_name, send_step,
+    Archive, TransientError, broadcast_step, capture::decode_rows, cuts::read_outline, format_name,
+    send_step,
 };
 use crate::{
     cluster::Delay,
@@ -98,7 +97,7 @@ async fn create_shards(
     archive: &Archive,
     generation: u32,
 ) -> Result<BTreeSet<ShardId>, TransientError> {
-    let mut shards = read_outline(context).await?.0.shards;
+    let mut shards = read_outline(context).await?.shards;
     while let Some(next_shard) = archive.chunks.keys().find(|&shard| Some(shard) > shards.last()) {
         let step = RestoreStep::SkipShardIds { last_shard: ShardId(next_shard.0 - 1) };
         send_step(context, ShardId::CONTROL, create_request(step)).await?;

@@ -82,7 +82,7 @@ pub struct Cluster {
     pub random: ChaCha8Rng,
     /// True until the first founder has seen a committed map.
     pub has_bootstrap_permit: bool,
-    config: ClusterConfig,
+    pub(crate) config: ClusterConfig,
     /// Machines that are up but run no process, and therefore refuse connections.
     killed_nodes: BTreeSet<NodeId>,
     packet_hasher: FxHasher,

@@ -97,6 +97,10 @@ impl LogStore for MeteredLog {
         self.inner.read_entries(shard, indexes, max_bytes)
     }
 
+    fn find_entry(&self, shard: ShardId, index: u64) -> Option<LogEntry> {
+        self.inner.find_entry(shard, index)
+    }
+
     fn get_metadata(&self, key: &str) -> Option<Bytes> {
         self.inner.get_metadata(key)
     }

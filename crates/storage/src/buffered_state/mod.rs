@@ -184,6 +184,10 @@ impl StateStore for BufferedState {
         Box::new(DeferredSnapshot::Opening(job))
     }
 
+    fn add_prefetching(&self, reader: Box<dyn SnapshotReader>) -> Box<dyn SnapshotReader> {
+        Box::new(DeferredSnapshot::Open(reader))
+    }
+
     fn write_snapshot_chunk(&self, shard: ShardId, chunk: &[u8]) {
         let chunk = chunk.to_vec();
         self.submit_shard_job(shard, move |store| store.write_snapshot_chunk(shard, &chunk));

@@ -148,6 +148,10 @@ impl LogStore for MemoryLog {
         entries
     }
 
+    fn find_entry(&self, shard: ShardId, index: u64) -> Option<LogEntry> {
+        self.0.lock().durable.entries.get(&shard)?.get(&index).cloned()
+    }
+
     fn get_metadata(&self, key: &str) -> Option<Bytes> {
         self.0.lock().durable.metadata.get(key).cloned()
     }

@@ -13,6 +13,7 @@ use super::{
     frame::{HEADER_BYTES, Operation},
     segment::Segment,
 };
+use crate::LogEntry;
 
 /// One encoded operation.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -164,6 +165,15 @@ impl LogIndex {
             Operation::RetainEntries { .. } => None,
         }
         .copied()
+    }
+
+    pub fn read_entry(&self, location: Location, buffer: &mut Vec<u8>) -> io::Result<LogEntry> {
+        let Operation::PutEntry { term, kind, payload, .. } =
+            self.read_operation(location, buffer)?
+        else {
+            unreachable!("the location is that of an entry");
+        };
+        Ok(LogEntry { term, kind, payload: Bytes::copy_from_slice(payload) })
     }
 
     /// Replaces the contents of `buffer` with the encoded operation, and verifies its checksum.

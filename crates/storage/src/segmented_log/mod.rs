@@ -28,7 +28,6 @@ use parking_lot::{Mutex, RwLock};
 use vatwork_types::ShardId;
 
 use self::{
-    frame::Operation,
     index::{LogIndex, create_damage_error},
     position::PositionFile,
     queue::{CommitQueue, SyncCallback},
@@ -241,19 +240,20 @@ impl LogStore for SegmentedLogHandle {
         for entry_index in indexes {
             // Locked for each entry, so that the writer waits for one read at most.
             let index = self.shared.index.read();
-            let operation = index.read_operation(index.entries[&shard][&entry_index], &mut buffer);
-            let Operation::PutEntry { term, kind, payload, .. } =
-                self.shared.unwrap_or_exit(operation)
-            else {
-                unreachable!("the location is that of an entry");
-            };
-            entries.push(LogEntry { term, kind, payload: Bytes::copy_from_slice(payload) });
-            byte_count += payload.len();
+            let entry = index.read_entry(index.entries[&shard][&entry_index], &mut buffer);
+            let entry = self.shared.unwrap_or_exit(entry);
+            byte_count += entry.payload.len();
+            entries.push(entry);
             if byte_count >= max_bytes {
                 break;
             }
         }
         entries
+    }
+
+    fn find_entry(&self, shard: ShardId, entry_index: u64) -> Option<LogEntry> {
+        let index = self.shared.index.read();
+        index.read_entry(*index.entries.get(&shard)?.get(&entry_index)?, &mut Vec::new()).ok()
     }
 
     fn get_metadata(&self, key: &str) -> Option<Bytes> {

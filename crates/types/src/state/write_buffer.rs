@@ -76,7 +76,7 @@ impl WriteBuffer {
     }
 
     /// Range deletions, and then rows in the order in which they were written.
-    fn iter_writes(&self) -> impl Iterator<Item = Write<'_>> {
+    pub fn iter_writes(&self) -> impl Iterator<Item = Write<'_>> {
         let ranges =
             self.deleted_ranges.iter().map(|(start, end)| Write::DeleteRange { start, end });
         ranges.chain(self.rows.iter().map(|(kind, key, value)| match kind {
