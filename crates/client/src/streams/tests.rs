@@ -350,7 +350,10 @@ async fn saved_cursor_keeps_its_meaning_and_a_damaged_one_is_refused() {
     cluster.append_event(1, 1);
     let page = cluster.read_page(&StreamOptions::default()).await.unwrap();
     // Consumers store both.
-    assert_eq!((&*page.cursor, &*page.events[0].id), ("CURSOR", "ID"));
+    assert_eq!(
+        (&*page.cursor, &*page.events[0].id),
+        ("vc1_BnRyYWRlcwABAQABAYCAgEABAP05b2o0P4f8", "0577cfa411cfb4c00213a12160698719")
+    );
     cluster.append_event(1, 2);
     let create_options =
         |text: &str| StreamOptions { cursor: Some(text.into()), ..StreamOptions::default() };
