@@ -113,6 +113,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Shard {{ $labels.shard }} stored a dead letter. `vatwork list --problems` shows whose."
+      # The control group keeps the time, so this also fires if the backup's process has ended.
+      - alert: VatworkBackupLagging
+        expr: time() - max by (job) (max_over_time(vatwork_backup_cut_unix_s[1h])) > 60
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The continuous backup is over a minute old. Check `vatwork backup --continuous`."
       - alert: VatworkCertificateExpiring
         expr: vatwork_node_certificate_expiry_unix_s - time() < 30 * 86400
         labels: { severity: warning }

@@ -9,6 +9,9 @@
 //! that follows its uncompressed size. A checksum is the BLAKE3 hash of the previous checksum and
 //! the payload, so it also detects a missing or moved record, and the last one identifies the
 //! archive.
+//!
+//! The files of a [continuous backup](crate::directory) also hold archives *after* a cut. Their
+//! chunks hold any writes, their checksums also cover that cut's time, and other data can follow.
 
 use std::{
     collections::BTreeSet,
@@ -63,8 +66,16 @@ fn chain_checksum(previous: &ArchiveId, payload: &[u8]) -> ArchiveId {
 }
 
 /// Covers the version, so that damage to it cannot cause rows to be misread.
-fn get_initial_checksum(version: FormatVersion) -> ArchiveId {
-    [version.0 - 1; 32]
+fn get_initial_checksum(version: FormatVersion, previous_time_us: Option<u64>) -> ArchiveId {
+    let checksum = [version.0 - 1; 32];
+    previous_time_us.map_or(checksum, |time_us| chain_checksum(&checksum, &time_us.to_le_bytes()))
+}
+
+/// The start of a record.
+#[derive(Clone, Copy)]
+pub(crate) struct RecordPosition {
+    pub offset: u64,
+    previous_checksum: ArchiveId,
 }
 
 pub struct ArchiveWriter<W> {
@@ -73,10 +84,32 @@ pub struct ArchiveWriter<W> {
 }
 
 impl<W: Write> ArchiveWriter<W> {
-    pub fn new(mut output: W, header: Header) -> io::Result<Self> {
-        let version = FormatVersion::CURRENT;
+    pub fn new(output: W, header: Header) -> io::Result<Self> {
+        Self::with_version(output, header, FormatVersion::CURRENT)
+    }
+
+    /// For rows of `version`.
+    pub(crate) fn with_version(
+        output: W,
+        header: Header,
+        version: FormatVersion,
+    ) -> io::Result<Self> {
+        Self::write_start(output, header, version, None)
+    }
+
+    /// For the writes after the cut of `previous_time_us`.
+    pub(crate) fn new_after(output: W, header: Header, previous_time_us: u64) -> io::Result<Self> {
+        Self::write_start(output, header, FormatVersion::CURRENT, Some(previous_time_us))
+    }
+
+    fn write_start(
+        mut output: W,
+        header: Header,
+        version: FormatVersion,
+        previous_time_us: Option<u64>,
+    ) -> io::Result<Self> {
         output.write_all(&[&MAGIC[..], &u32::from(version.0).to_le_bytes()].concat())?;
-        let mut writer = Self { output, checksum: get_initial_checksum(version) };
+        let mut writer = Self { output, checksum: get_initial_checksum(version, previous_time_us) };
         writer.write_record(&Record::Header(header))?;
         Ok(writer)
     }
@@ -104,12 +137,36 @@ pub struct ArchiveReader<R> {
     version: FormatVersion,
     offset: u64,
     checksum: ArchiveId,
+    allows_trailing_data: bool,
 }
 
 impl<R: Read> ArchiveReader<R> {
     pub fn open(input: R) -> Result<(Self, Header), ArchiveError> {
+        Self::read_start(input, None)
+    }
+
+    /// Reads what [`ArchiveWriter::new_after`] has written.
+    pub(crate) fn open_after(
+        input: R,
+        previous_time_us: u64,
+    ) -> Result<(Self, Header), ArchiveError> {
+        Self::read_start(input, Some(previous_time_us))
+    }
+
+    /// `input` must start at `position`.
+    pub(crate) fn resume(input: R, position: RecordPosition) -> Self {
+        let RecordPosition { offset, previous_checksum: checksum } = position;
+        Self { input, version: FormatVersion::V1, offset, checksum, allows_trailing_data: false }
+    }
+
+    pub(crate) fn get_position(&self) -> RecordPosition {
+        RecordPosition { offset: self.offset, previous_checksum: self.checksum }
+    }
+
+    fn read_start(input: R, previous_time_us: Option<u64>) -> Result<(Self, Header), ArchiveError> {
+        let start = RecordPosition { offset: 0, previous_checksum: ArchiveId::default() };
         let mut reader =
-            Self { input, version: FormatVersion::V1, offset: 0, checksum: ArchiveId::default() };
+            Self { allows_trailing_data: previous_time_us.is_some(), ..Self::resume(input, start) };
         if reader.read_array()? != MAGIC {
             return Err(ArchiveError::WrongMagic);
         }
@@ -118,7 +175,7 @@ impl<R: Read> ArchiveReader<R> {
         reader.version = known_version
             .filter(|version| version.is_readable())
             .ok_or(ArchiveError::UnsupportedVersion { version })?;
-        reader.checksum = get_initial_checksum(reader.version);
+        reader.checksum = get_initial_checksum(reader.version, previous_time_us);
         let offset = reader.offset;
         match reader.read_record()? {
             Record::Header(header) => Ok((reader, header)),
@@ -130,7 +187,7 @@ impl<R: Read> ArchiveReader<R> {
     pub fn read_chunk(&mut self) -> Result<Option<(ShardId, Bytes)>, ArchiveError> {
         match self.read_record()? {
             Record::Chunk(shard, chunk) => Ok(Some((shard, chunk))),
-            Record::End if self.input.read(&mut [0])? == 0 => Ok(None),
+            Record::End if self.allows_trailing_data || self.input.read(&mut [0])? == 0 => Ok(None),
             _ => Err(ArchiveError::Damaged(self.offset)),
         }
     }

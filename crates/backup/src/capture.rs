@@ -12,9 +12,10 @@ use vatwork_types::{ShardId, backup::decode_chunk};
 use crate::{
     Cluster, Progress,
     archive::Header,
+    clock::get_unix_time_us,
     cut::{
-        AttemptError, Cut, CutPlan, LeaderClocks, check_restore, get_unix_time_us, is_transient,
-        list_groups, read_outline,
+        AttemptError, Cut, CutPlan, LeaderClocks, check_restore, is_transient, list_groups,
+        read_outline,
     },
     images::{CaptureLost, ImageReader},
 };

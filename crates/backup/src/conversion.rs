@@ -5,7 +5,6 @@ use std::{
     fs::{File, Permissions},
     io::{Read, Seek},
     os::unix::fs::PermissionsExt,
-    path::Path,
 };
 
 use anyhow::{Context, Result};
@@ -28,9 +27,8 @@ const DATABASE_OPTIONS: StateOptions =
     StateOptions { cache_bytes: 16 << 20, memtable_bytes: 16 << 20 };
 const CHUNK_BYTES: usize = 256 << 10;
 
-/// Opens the archive at `path`, or a temporary copy of it that has the current version.
-pub fn open_current_archive(path: &Path) -> Result<File> {
-    let mut file = File::open(path)?;
+/// Returns the archive in `file`, or a temporary copy of it that has the current version.
+pub fn convert_to_current_version(mut file: File) -> Result<File> {
     let (reader, header) = ArchiveReader::open(&file)?;
     if reader.get_version() != FormatVersion::CURRENT {
         let directory = tempfile::env::temp_dir();

@@ -3,7 +3,7 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use anyhow::{Result, bail, ensure};
@@ -23,7 +23,7 @@ use vatwork_types::{
     request::RequestError,
 };
 
-use crate::{Cluster, archive::Header, cluster::check_cluster_version};
+use crate::{Cluster, archive::Header, clock::get_unix_time_us, cluster::check_cluster_version};
 
 /// The most by which NTP changes a clock's rate. A larger drift fails cuts once it shows.
 const MAX_DRIFT_PPM: u32 = 500;
@@ -98,10 +98,6 @@ pub(crate) fn check_restore(outline: &ClusterOutline) -> Result<()> {
 
 pub(crate) fn list_groups(shards: &BTreeSet<ShardId>) -> BTreeSet<ShardId> {
     shards | &BTreeSet::from([ShardId::CONTROL])
-}
-
-pub(crate) fn get_unix_time_us() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 /// What is known of the leaders' clocks. It outlasts a cut, so that the next needs no round trip.

@@ -20,7 +20,8 @@ use crate::{
     Cluster,
     archive::{ArchiveReader, ArchiveWriter, Header},
     capture::{ChunkSink, capture_cluster},
-    conversion::open_current_archive,
+    conversion::convert_to_current_version,
+    directory::export_cut,
 };
 
 #[derive(Debug, Serialize)]
@@ -57,7 +58,7 @@ pub async fn write_backup(cluster: Cluster<'_>, path: &Path) -> Result<ArchiveSu
             .await?
             .finish()?;
         file.as_file().sync_all()?;
-        let (summary, _) = verify_archive(file.path(), |_, _| Ok(()))?;
+        let (summary, _) = verify_archive(file.path(), None, |_, _| Ok(()))?;
         file.persist_noclobber(&path)?;
         directory.sync_all()?;
         Ok(summary)
@@ -66,13 +67,21 @@ pub async fn write_backup(cluster: Cluster<'_>, path: &Path) -> Result<ArchiveSu
 }
 
 /// Reads a whole archive, passes each chunk to `visit`, and checks that they form a consistent cut.
-/// Also returns the archive in the current version, to be read again.
+/// Also returns the archive in the current version, to be read again. If `path` is the directory of a
+/// continuous backup, the archive is that of its newest cut up to `limit_time_us`.
 pub fn verify_archive(
     path: &Path,
+    limit_time_us: Option<u64>,
     mut visit: impl FnMut(ShardId, Bytes) -> Result<()>,
 ) -> Result<(ArchiveSummary, File)> {
+    let is_directory = path.is_dir();
     let mut read_file = || {
-        let (mut file, file_bytes) = (open_current_archive(path)?, path.metadata()?.len());
+        let file = if is_directory { export_cut(path, limit_time_us)? } else { File::open(path)? };
+        ensure!(
+            is_directory || limit_time_us.is_none(),
+            "it holds one cut, and --at needs the directory of a continuous backup"
+        );
+        let (file_bytes, mut file) = (file.metadata()?.len(), convert_to_current_version(file)?);
         let (mut reader, Header { unix_time_us, shards, .. }) = ArchiveReader::open(&file)?;
         let (shard_count, mut row_count) = (shards.len(), 0);
         let mut checker = CutChecker::new(shards);
@@ -89,5 +98,6 @@ pub fn verify_archive(
         file.rewind()?;
         anyhow::Ok((ArchiveSummary { unix_time_us, shard_count, row_count, file_bytes, id }, file))
     };
-    read_file().with_context(|| format!("cannot use the backup file={path:?}"))
+    let kind = if is_directory { "directory" } else { "file" };
+    read_file().with_context(|| format!("cannot use the backup {kind}={path:?}"))
 }

@@ -5,9 +5,13 @@
 pub mod archive;
 mod batches;
 mod capture;
+mod clock;
 mod cluster;
+mod confirmations;
+mod continuous;
 mod conversion;
 mod cut;
+mod directory;
 pub mod feed;
 mod files;
 mod images;
@@ -16,7 +20,10 @@ mod replacement;
 mod restore;
 
 pub use capture::ChunkSink;
+pub use clock::{format_time, get_unix_time_us};
 pub use cluster::{Cluster, Progress};
+pub use continuous::{BackupEvent, ContinuousBackup};
+pub use directory::{DirectoryStatus, get_directory_status};
 pub use files::{ArchiveSummary, write_backup};
 pub use recount::{recount_archive, recount_cluster};
 pub use replacement::replace_shards;

@@ -35,6 +35,8 @@ const MAX_TOKENS_PER_REQUEST: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RestoreOptions {
+    /// Selects an earlier cut of a continuous backup.
+    pub limit_time_us: Option<u64>,
     /// The archive's tokens become valid beside the target's own.
     pub keeps_tokens: bool,
 }
@@ -55,7 +57,7 @@ pub async fn restore_backup(
     options: RestoreOptions,
 ) -> Result<RestoreSummary> {
     let mut tokens = ArchivedTokens::default();
-    let (archive, file) = verify_archive(path, |shard, chunk| {
+    let (archive, file) = verify_archive(path, options.limit_time_us, |shard, chunk| {
         if shard == ShardId::CONTROL {
             tokens.add_rows(&decode_chunk(&chunk)?);
         }

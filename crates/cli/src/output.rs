@@ -3,12 +3,12 @@
 use std::{
     fmt::Display,
     io::{self, Write},
-    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::Result;
 use serde::Serialize;
 use tabwriter::TabWriter;
+pub use vatwork_backup::format_time;
 
 #[derive(clap::Args)]
 pub struct OutputOptions {
@@ -84,14 +84,6 @@ pub fn escape_controls(text: &str) -> String {
         }
     }
     escaped
-}
-
-pub fn format_time(unix_time_us: u64) -> impl Display {
-    /// RFC 3339 ends with the year 9999.
-    const MAX_UNIX_TIME: Duration = Duration::from_secs(253_402_300_799);
-    humantime::format_rfc3339_millis(
-        UNIX_EPOCH + Duration::from_micros(unix_time_us).min(MAX_UNIX_TIME),
-    )
 }
 
 pub fn format_list(elements: impl IntoIterator<Item = impl Display>) -> String {

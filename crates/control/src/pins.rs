@@ -48,6 +48,7 @@ fn encodings_are_pinned() {
         LastSequence: u64,
         SettingSequences: u64,
         NameHistories: NameHistory,
+        BackupTime: u64,
     }
     pins.add_group_conversions(CONTROL_FORMAT);
     pins.assert_pinned("control");

@@ -19,6 +19,7 @@
 //! | `q`, key of `RolloutRequest::Start` | `RolloutId` |
 //! | `o` | the last `RolloutId` |
 //! | `b` | `RestoreProgress` |
+//! | `B` | the Unix time in microseconds of a continuous backup's newest cut |
 //! | `d`, shard | a `ShardId` that is dedicated in the restored backup |
 //! | `g`, generation | the generation of a restore that this cluster descends from |
 //! | `f`, node | the boot ID of its first process that registered |
@@ -70,6 +71,7 @@ pub enum Table {
     LastSequence = b'S',
     SettingSequences = b'u',
     NameHistories = b'N',
+    BackupTime = b'B',
 }
 
 impl Table {

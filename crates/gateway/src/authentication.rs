@@ -118,7 +118,9 @@ impl Caller {
                         | BackupRequest::Feed(..)
                 ) | RequestBody::Shard(_, ShardRequest::ConfirmStreamBackup(_))
                     | RequestBody::Control(
-                        ControlRequest::RecordAction { .. } | ControlRequest::RecordActions(_)
+                        ControlRequest::RecordAction { .. }
+                            | ControlRequest::RecordActions(_)
+                            | ControlRequest::ConfirmBackup { .. }
                     )
             ),
         };

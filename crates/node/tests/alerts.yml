@@ -298,6 +298,23 @@ tests:
       - eval_time: 31m
         alertname: VatworkDeadLetters
 
+  - name: a continuous backup stops after a change of the control group's leader
+    interval: 1m
+    input_series:
+      - series: 'vatwork_backup_cut_unix_s{job="vatwork", instance="a", shard="0"}'
+        values: 0+60x2 stale
+      - series: 'vatwork_backup_cut_unix_s{job="vatwork", instance="b", shard="0"}'
+        values: _x3 180+60x3 360x5
+    alert_rule_test:
+      - eval_time: 7m
+        alertname: VatworkBackupLagging
+      - eval_time: 9m
+        alertname: VatworkBackupLagging
+        exp_alerts:
+          - exp_labels: { severity: critical, job: vatwork }
+            exp_annotations:
+              summary: "The continuous backup is over a minute old. Check `vatwork backup --continuous`."
+
   - name: a certificate's last 30 days begin
     interval: 1m
     input_series:

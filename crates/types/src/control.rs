@@ -205,6 +205,10 @@ pub enum ControlRequest {
     SetPrimaryDomain {
         domain: Option<String>,
     },
+    /// A continuous backup durably holds the cut of this time. Only a metric depends on it.
+    ConfirmBackup {
+        unix_time_us: u64,
+    },
 }
 
 /// A part of the cluster map that a later request can change back, or whose change can be refused

@@ -207,6 +207,9 @@ pub struct ReplicaSummary {
     /// The deliveries of its kernel.
     #[serde(default)]
     pub methods: Vec<crate::method_counts::MethodSeries>,
+    /// From the control group's leader: the time of the newest cut of a continuous backup.
+    #[serde(default)]
+    pub backup_unix_time_us: Option<u64>,
 }
 
 impl ReplicaSummary {

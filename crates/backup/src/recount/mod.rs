@@ -26,9 +26,13 @@ pub async fn recount_cluster(cluster: Cluster<'_>, max_listed_count: usize) -> R
         .run_audit(max_listed_count)
 }
 
-pub fn recount_archive(path: &Path, max_listed_count: usize) -> Result<AuditReport> {
+pub fn recount_archive(
+    path: &Path,
+    limit_time_us: Option<u64>,
+    max_listed_count: usize,
+) -> Result<AuditReport> {
     let mut recount = Recount::new()?;
-    verify_archive(path, |shard, chunk| recount.add_chunk(shard, chunk))?;
+    verify_archive(path, limit_time_us, |shard, chunk| recount.add_chunk(shard, chunk))?;
     recount.run_audit(max_listed_count)
 }
 

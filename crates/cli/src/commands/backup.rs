@@ -12,6 +12,7 @@ use vatwork_backup::{
 };
 use vatwork_types::ShardId;
 
+use super::continuous_backup::{print_directory_status, run_continuous_backup};
 use crate::{
     connection::ConnectionOptions,
     output::{OutputOptions, Text, escape_controls, format_list, format_time},
@@ -28,7 +29,31 @@ struct RateOption {
 }
 
 #[derive(clap::Args)]
+struct TimeOption {
+    /// Use a continuous backup's newest cut up to this time, such as 2027-01-10T09:30:00Z
+    #[arg(long = "at", value_name = "TIME", value_parser = parse_time, requires = "path")]
+    limit_time_us: Option<u64>,
+}
+
+fn parse_time(text: &str) -> Result<u64, String> {
+    let time: jiff::Timestamp = text.parse().map_err(|_| {
+        "expected a time in RFC 3339 with its offset, such as 2027-01-10T09:30:00Z or \
+         2027-01-10T10:30:00.250+01:00"
+    })?;
+    Ok(time.as_microsecond().try_into().unwrap_or(0))
+}
+
+#[derive(clap::Args)]
 pub struct BackupArguments {
+    /// Keep the directory PATH current until SIGINT or SIGTERM, and report its lag
+    #[arg(long)]
+    continuous: bool,
+    /// How long before the newest cut earlier cuts stay restorable, such as 0s, 30min or 2days
+    #[arg(long, default_value = "1h", value_name = "DURATION", requires = "continuous")]
+    retention: humantime::Duration,
+    /// Only print the oldest and newest cut of the directory PATH. This needs no cluster
+    #[arg(long, conflicts_with_all = ["continuous", "retention"])]
+    status: bool,
     #[command(flatten)]
     rate: RateOption,
     #[command(flatten)]
@@ -41,13 +66,15 @@ pub struct RestoreArguments {
     #[arg(long)]
     keep_tokens: bool,
     #[command(flatten)]
+    time: TimeOption,
+    #[command(flatten)]
     archive: ArchiveArguments,
 }
 
 #[derive(clap::Args)]
 struct ArchiveArguments {
-    /// The backup file
-    file: PathBuf,
+    /// The backup file, or the directory of a continuous backup
+    path: PathBuf,
     #[command(flatten)]
     output: OutputOptions,
     #[command(flatten)]
@@ -56,8 +83,10 @@ struct ArchiveArguments {
 
 #[derive(clap::Args)]
 pub struct RecountArguments {
-    /// A backup file [default: the running cluster]
-    file: Option<PathBuf>,
+    /// A backup file, or the directory of a continuous backup [default: the running cluster]
+    path: Option<PathBuf>,
+    #[command(flatten)]
+    time: TimeOption,
     /// Most findings of each kind to print
     #[arg(long, default_value_t = 50, value_name = "COUNT")]
     limit: usize,
@@ -120,30 +149,48 @@ fn describe_loss(text: &mut Text, shard: ShardId, report: &LossReport) {
     }
 }
 
-pub fn run_backup(BackupArguments { rate, archive }: BackupArguments) -> Result<()> {
-    let ArchiveArguments { file, output, connection } = archive;
+pub fn run_backup(arguments: BackupArguments) -> Result<()> {
+    let BackupArguments { continuous, retention, status, rate, archive } = arguments;
+    let ArchiveArguments { path, output, connection } = archive;
+    if status {
+        return print_directory_status(&path, &output);
+    }
+    if continuous {
+        return run_continuous_backup(&path, (*retention, rate.mib_per_s), &connection, &output);
+    }
+    ensure!(!path.is_dir(), "path={path:?} is a directory; name a new file, or pass --continuous");
     let summary = run_transfer(&connection, rate.mib_per_s, async |cluster| {
         let mut termination = signal(SignalKind::terminate())?;
         // Dropping the unfinished backup deletes its temporary file.
         tokio::select! {
-            result = write_backup(cluster, &file) => result,
+            result = write_backup(cluster, &path) => result,
             Ok(()) = tokio::signal::ctrl_c() => anyhow::bail!("interrupted; no file was written"),
             _ = termination.recv() => anyhow::bail!("terminated; no file was written"),
         }
     })?;
-    let text = format!("Saved {} to {}", describe_archive(&summary), file.display());
+    let text = format!("Saved {} to {}", describe_archive(&summary), path.display());
     output.print_summary(&summary, text)
 }
 
 pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
-    let ArchiveArguments { file, output, connection } = arguments.archive;
-    let options = RestoreOptions { keeps_tokens: arguments.keep_tokens };
+    let ArchiveArguments { path, output, connection } = arguments.archive;
+    let options = RestoreOptions {
+        limit_time_us: arguments.time.limit_time_us,
+        keeps_tokens: arguments.keep_tokens,
+    };
     let summary = run_transfer(&connection, DEFAULT_READ_MIB_PER_S, async |cluster| {
-        restore_backup(cluster, &file, options).await
+        restore_backup(cluster, &path, options).await
     })?;
     let archive = describe_archive(&summary.archive);
-    let text = format!("Restored {archive} in generation {}", summary.generation);
-    output.print_summary(&summary, text)
+    output.print_report(&summary, |text| {
+        text.add_line(format_args!("Restored {archive} in generation {}", summary.generation));
+        if options.keeps_tokens {
+            text.add_line(format_args!(
+                "Kept {} tokens. Check `vatwork token list`, and repeat any later revocation.",
+                summary.kept_token_count
+            ));
+        }
+    })
 }
 
 pub fn run_recount(arguments: RecountArguments) -> Result<()> {
@@ -157,8 +204,8 @@ pub fn run_recount(arguments: RecountArguments) -> Result<()> {
         unfinished_moves,
         row_count,
         table_row_counts,
-    } = match &arguments.file {
-        Some(path) => recount_archive(path, limit)?,
+    } = match &arguments.path {
+        Some(path) => recount_archive(path, arguments.time.limit_time_us, limit)?,
         None => run_transfer(&arguments.connection, arguments.rate.mib_per_s, async |cluster| {
             recount_cluster(cluster, limit).await
         })?,

@@ -8,6 +8,7 @@ mod check;
 mod cluster;
 mod completions;
 mod contents;
+mod continuous_backup;
 mod dead_letters;
 mod demo;
 mod deploy;

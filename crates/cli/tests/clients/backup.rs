@@ -27,12 +27,12 @@ use vatwork_types::{
 use crate::support::{TestCluster, assert_contains, wait_until};
 
 const DEPOSIT: u64 = 1_000_000;
-const TRADERS_PER_MARKET: u64 = 16;
+pub const TRADERS_PER_MARKET: u64 = 16;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A contract and two accounts. Each trade moves one share to the buyer, for one unit of cash.
 #[derive(Clone)]
-struct Market {
+pub struct Market {
     contract: Reference,
     buyer: (u32, ComponentId),
     seller: (u32, ComponentId),
@@ -40,7 +40,7 @@ struct Market {
 }
 
 impl Market {
-    async fn create(cluster: &TestCluster, hub: &Reference) -> Self {
+    pub async fn create(cluster: &TestCluster, hub: &Reference) -> Self {
         #[derive(Deserialize)]
         struct Member {
             id: u32,
@@ -69,15 +69,19 @@ impl Market {
         json!({"trade": {"buyer": self.buyer.0, "seller": self.seller.0, "quantity": 1, "price": 1}})
     }
 
-    async fn run_trades(self) {
+    pub async fn run_trades(self) {
         loop {
             self.contract.call::<()>("settle_trade", &self.create_trade()).await.unwrap();
             self.settled_count.fetch_add(1, SeqCst);
         }
     }
 
+    pub fn get_settled_count(&self) -> u64 {
+        self.settled_count.load(SeqCst)
+    }
+
     /// Returns the number of trades, if both accounts show that many and have nothing locked.
-    fn count_trades(&self, cluster: &TestCluster) -> Option<u64> {
+    pub fn count_trades(&self, cluster: &TestCluster) -> Option<u64> {
         let [buyer, seller] = [self.buyer.1, self.seller.1]
             .map(|account| cluster.run_json(&format!("call {account} get_statement")));
         let count = DEPOSIT - buyer["available"]["cash"].as_u64().unwrap();
@@ -113,7 +117,7 @@ async fn trades_in_flight_at_a_backup_complete_on_a_smaller_cluster() {
     for market in (0..TRADERS_PER_MARKET).flat_map(|_| markets.clone()) {
         traders.spawn(market.run_trades());
     }
-    let get_counts = || markets.each_ref().map(|market| market.settled_count.load(SeqCst));
+    let get_counts = || markets.each_ref().map(Market::get_settled_count);
     wait_until(|| get_counts().iter().all(|count| *count > 100));
     for _ in 0..5 {
         let output = source.execute("recount");

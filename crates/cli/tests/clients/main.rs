@@ -6,6 +6,7 @@ mod bench;
 mod certificates;
 mod cluster_commands;
 mod component_commands;
+mod continuous_backup;
 mod generations;
 mod http;
 mod incidents;

@@ -299,6 +299,7 @@ fn released_archive_is_recounted_and_restored_whole(version: FormatVersion) {
     let (cluster, path) = (TestCluster::start(1), get_fixture_path(version, "backup.vwb"));
     let report = cluster.run(&format!("recount {path}"));
     assert_eq!(report.contains(OLD_MODULE_REFUSAL), has_old_modules(version), "{report}");
+    cluster.assert_failure(&format!("restore {path} --keep-tokens"), "holds no tokens");
     assert_eq!(cluster.run_json(&format!("restore {path}"))["shard_count"], 3);
     rebuild_old_modules(&cluster, version);
     settle_deferred_call(&cluster, version);

@@ -2,6 +2,7 @@
 
 mod administration;
 mod audit;
+mod backup_time;
 mod cluster_version;
 mod component_placement;
 mod growth;
@@ -312,6 +313,9 @@ impl Controller {
                 self.set_module_tag(context, &tag, module)?
             }
             ControlRequest::RaiseVersion { version } => self.switch_version(context, version)?,
+            ControlRequest::ConfirmBackup { unix_time_us } => {
+                self.confirm_backup(context, unix_time_us)
+            }
             ControlRequest::AdmitSecondNode => self.admit_second_node(context)?,
             ControlRequest::GetClusterMap
             | ControlRequest::VouchForDisk { .. }

@@ -109,6 +109,10 @@ impl Worker {
             stalls,
             statistics: kernel.map(|kernel| kernel.get_statistics()),
             methods: kernel.map_or_else(Vec::new, |kernel| kernel.list_method_series()),
+            backup_unix_time_us: match self.leaders.get(&shard).map(Leader::get_machine) {
+                Some(Machine::Controller(controller)) => controller.get_backup_time_us(),
+                _ => None,
+            },
         })
     }
 }

@@ -152,11 +152,20 @@ impl Collector for StatusCollector {
             });
             encode_family(encoder, name, *kind, help, samples)?;
         }
+        encode_backup_time(encoder, node)?;
         encode_methods(encoder, node)?;
         encode_refusals(encoder, node)?;
         encode_stalls(encoder, node)?;
         encode_call_latency(encoder, node)
     }
+}
+
+fn encode_backup_time(encoder: &mut DescriptorEncoder, node: &NodeStatus) -> fmt::Result {
+    let samples = (node.replicas.iter()).filter_map(|replica| {
+        Some((create_labels(replica), replica.backup_unix_time_us? / 1_000_000))
+    });
+    let help = "Time of the newest cut that a continuous backup has confirmed.";
+    encode_family(encoder, "backup_cut_unix_s", Gauge, help, samples)
 }
 
 fn encode_methods(encoder: &mut DescriptorEncoder, node: &NodeStatus) -> fmt::Result {

@@ -1,0 +1,277 @@
+//! Commits cuts to a directory.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, DirBuilder, File, TryLockError},
+    io::{self, BufWriter, Seek, SeekFrom},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use tempfile::{NamedTempFile, TempPath};
+use vatwork_types::{
+    ShardId,
+    format::FormatVersion,
+    state::{Write, WriteSet},
+};
+
+use super::{
+    layout::{
+        CutLocation, HEAD_FILE, Head, LOCK_FILE, Listing, PARTIAL_FILE_PREFIX, format_base_name,
+        format_changes_name, read_head, write_head,
+    },
+    reader::{DamagedDirectory, Snapshot},
+    retention::RetentionPolicy,
+};
+use crate::archive::{ArchiveWriter, Header};
+
+const MIN_MERGED_BYTES: u64 = 1 << 20;
+/// Times are printed and compared in milliseconds.
+const MIN_CUT_INTERVAL_US: u64 = 1000;
+
+/// After an error from [`Self::commit_cut`], the directory must be opened again.
+pub struct DirectoryWriter {
+    path: PathBuf,
+    _lock: File,
+    head: Option<Head>,
+    /// The next cut must hold every row, because no intact files lead to the last one.
+    needs_base: bool,
+    pub(super) policy: RetentionPolicy,
+}
+
+/// A cut that is being written. Readers ignore it until it is committed.
+pub struct PendingCut {
+    writer: ArchiveWriter<BufWriter<File>>,
+    time_us: u64,
+    target: CutTarget,
+}
+
+enum CutTarget {
+    Base(TempPath),
+    ChangeFile { file_time_us: u64 },
+}
+
+impl PendingCut {
+    pub fn add_chunk(&mut self, shard: ShardId, chunk: Bytes) -> io::Result<()> {
+        self.writer.write_chunk(shard, chunk)
+    }
+}
+
+impl DirectoryWriter {
+    /// Creates the directory if necessary, and locks it. Changes no file of an existing backup.
+    pub fn open(path: &Path, retention: Duration) -> Result<Self> {
+        let path = std::path::absolute(path)?;
+        match DirBuilder::new().mode(0o700).create(&path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            result => result?,
+        }
+        ensure!(path.is_dir(), "it is a file; name a directory");
+        let listing = Listing::read_directory(&path)?;
+        ensure!(
+            listing.has_head || !listing.has_unrelated_entry,
+            "it holds other files; name an empty or new directory"
+        );
+        let lock = open_private_file(&path.join(LOCK_FILE))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another backup command is writing to it"),
+            result => result?,
+        }
+        let listing = Listing::read_directory(&path)?;
+        if !listing.has_head && listing.bases.is_empty() && listing.changes.is_empty() {
+            sync_file(&File::open(path.parent().unwrap_or(&path))?)?;
+            replace_head(&path, None)?;
+        }
+        let (head, version) = read_head(&path)
+            .context("its cluster is unknown, so keep it for restores and name a new directory")?;
+        ensure!(
+            version == FormatVersion::CURRENT,
+            "it has format_version={version}; keep it for restores and name a new directory"
+        );
+        let retention_us = retention.as_micros().try_into().unwrap_or(u64::MAX);
+        let policy = RetentionPolicy { retention_us, min_merged_bytes: MIN_MERGED_BYTES };
+        Ok(Self { path, _lock: lock, needs_base: head.is_none(), head, policy })
+    }
+
+    /// The time of the newest cut, and the `resume_state` that was committed with it.
+    pub fn get_newest_cut(&self) -> Option<(u64, &[u8])> {
+        self.head.as_ref().map(|head| (head.cut.time_us, &head.resume_state[..]))
+    }
+
+    pub fn needs_base(&self) -> bool {
+        self.needs_base
+    }
+
+    /// Reads the files of the newest cut. Pass an error to [`Self::handle_damage`].
+    pub fn verify_newest_cut(&self) -> Result<()> {
+        if self.head.is_some() {
+            Snapshot::open(&self.path)?.find_cut(None, &|| Ok(()))?;
+        }
+        Ok(())
+    }
+
+    /// If `error` reports damage, makes the next cut a base and returns it as `Ok`.
+    pub fn handle_damage(&mut self, error: anyhow::Error) -> Result<anyhow::Error> {
+        if !error.is::<DamagedDirectory>() {
+            return Err(error);
+        }
+        self.needs_base = true;
+        Ok(error)
+    }
+
+    /// Deletes what an earlier writer has not committed. Precedes the first cut.
+    pub fn discard_uncommitted_files(&self) -> Result<()> {
+        // The earlier writer may have been killed before it synced the replacement of `head`.
+        sync_file(&File::open(&self.path)?)?;
+        let listing = Listing::read_directory(&self.path)?;
+        let newest_time_us = self.get_newest_cut().map_or(0, |(time_us, _)| time_us);
+        let later_files = listing
+            .bases
+            .range(newest_time_us + 1..)
+            .chain(listing.changes.range(newest_time_us + 1..));
+        for path in later_files.map(|(_, file)| &file.path).chain(&listing.partial_files) {
+            fs::remove_file(path)?;
+        }
+        sync_file(&File::open(&self.path)?)?;
+        match self.needs_base {
+            true => Ok(()),
+            false => self.delete_obsolete_files(),
+        }
+    }
+
+    /// The chunks of `image_groups` replace those groups' rows. The others are ordered writes. If
+    /// the directory [needs a base](Self::needs_base), all chunks must be rows in key order.
+    pub fn begin_cut(
+        &self,
+        mut header: Header,
+        image_groups: &BTreeSet<ShardId>,
+    ) -> Result<PendingCut> {
+        let previous = self.head.as_ref().map(|head| head.cut);
+        let earliest_time_us = previous.map_or(1, |cut| cut.time_us + MIN_CUT_INTERVAL_US);
+        header.unix_time_us = header.unix_time_us.max(earliest_time_us);
+        let time_us = header.unix_time_us;
+        let Some(previous) = previous.filter(|_| !self.needs_base) else {
+            let (file, path) = create_partial_file(&self.path)?.into_parts();
+            let writer = ArchiveWriter::new(BufWriter::new(file), header)?;
+            return Ok(PendingCut { writer, time_us, target: CutTarget::Base(path) });
+        };
+        // Readers prefer a file that is named after the previous cut, even one of a failed attempt.
+        let listing = Listing::read_directory(&self.path)?;
+        let is_new_file = listing.changes.contains_key(&previous.time_us)
+            || !listing.changes.contains_key(&previous.file_time_us)
+            || self.policy.needs_new_change_file(&listing, previous);
+        let (file_time_us, offset) = match is_new_file {
+            true => (previous.time_us, 0),
+            false => (previous.file_time_us, previous.offset),
+        };
+        let mut file = open_private_file(&self.path.join(format_changes_name(file_time_us)))?;
+        file.set_len(offset)?;
+        file.seek(SeekFrom::Start(offset))?;
+        let mut writer = ArchiveWriter::new_after(BufWriter::new(file), header, previous.time_us)?;
+        let mut deletion = WriteSet::default();
+        deletion.push(Write::DeleteRange { start: &[], end: &[u8::MAX] });
+        for &shard in image_groups {
+            writer.write_chunk(shard, deletion.clone().into_bytes())?;
+        }
+        Ok(PendingCut { writer, time_us, target: CutTarget::ChangeFile { file_time_us } })
+    }
+
+    /// Makes the cut durable, and returns its time.
+    pub fn commit_cut(&mut self, cut: PendingCut, resume_state: Vec<u8>) -> Result<u64> {
+        let PendingCut { writer, time_us, target } = cut;
+        let mut file = writer.finish()?.into_inner().map_err(io::IntoInnerError::into_error)?;
+        sync_file(&file)?;
+        let (file_time_us, offset) = match target {
+            CutTarget::Base(path) => {
+                path.persist(self.path.join(format_base_name(time_us, 0)))?;
+                (time_us, 0)
+            }
+            CutTarget::ChangeFile { file_time_us } => (file_time_us, file.stream_position()?),
+        };
+        let is_new_file = (self.head.as_ref())
+            .is_none_or(|head| head.cut.offset == 0 || head.cut.file_time_us != file_time_us);
+        if is_new_file {
+            sync_file(&File::open(&self.path)?)?;
+        }
+        let head = Head { cut: CutLocation { time_us, file_time_us, offset }, resume_state };
+        replace_head(&self.path, Some(&head))?;
+        (self.head, self.needs_base) = (Some(head), false);
+        Ok(time_us)
+    }
+
+    /// Fails if a file of the newest cut is missing or too short. Reads no file.
+    pub fn check_file_sizes(&self) -> Result<()> {
+        let Some(Head { cut, .. }) = self.head.as_ref().filter(|_| !self.needs_base) else {
+            return Ok(());
+        };
+        let listing = Listing::read_directory(&self.path)?;
+        let byte_count = listing.changes.get(&cut.file_time_us).map_or(0, |file| file.byte_count);
+        match listing.bases.is_empty() || byte_count < cut.offset {
+            true => self.verify_newest_cut(),
+            false => Ok(()),
+        }
+    }
+
+    /// Must not run while a merge does, whose new base may not be durable yet.
+    pub fn delete_obsolete_files(&self) -> Result<()> {
+        let Some((newest_time_us, _)) = self.get_newest_cut() else { return Ok(()) };
+        let listing = Listing::read_directory(&self.path)?;
+        let paths = self.policy.list_obsolete_files(&listing, newest_time_us);
+        Ok(paths.into_iter().try_for_each(fs::remove_file)?)
+    }
+
+    /// `None` unless `must_verify` or a merge is due. Cuts can be committed while the job runs.
+    pub fn plan_job(&self, must_verify: bool) -> Result<Option<BackgroundJob>> {
+        let is_merge = self.policy.needs_merge(&Listing::read_directory(&self.path)?);
+        let head = self.head.as_ref().filter(|_| !self.needs_base && (is_merge || must_verify));
+        Ok(head.map(|head| BackgroundJob { path: self.path.clone(), cut: head.cut, is_merge }))
+    }
+}
+
+/// Verifies the files of a committed cut. A merge then adds a base for it.
+pub struct BackgroundJob {
+    path: PathBuf,
+    cut: CutLocation,
+    is_merge: bool,
+}
+
+impl BackgroundJob {
+    pub fn run(self, check_cancellation: &dyn Fn() -> Result<()>) -> Result<()> {
+        let snapshot = Snapshot::open(&self.path)?;
+        let cut = snapshot.find_cut(Some(self.cut.time_us), check_cancellation)?;
+        if !self.is_merge || cut.base_time_us == self.cut.time_us {
+            return Ok(());
+        }
+        let output = create_partial_file(&self.path)?;
+        let file = snapshot.write_archive(cut, output, &self.path, check_cancellation)?;
+        persist_file(file, &self.path, &format_base_name(self.cut.time_us, self.cut.offset))
+    }
+}
+
+fn open_private_file(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+fn create_partial_file(directory: &Path) -> io::Result<NamedTempFile> {
+    NamedTempFile::with_prefix_in(PARTIAL_FILE_PREFIX, directory)
+}
+
+fn replace_head(directory: &Path, head: Option<&Head>) -> Result<()> {
+    let mut file = create_partial_file(directory)?;
+    write_head(&mut file, head)?;
+    persist_file(file, directory, HEAD_FILE)
+}
+
+fn persist_file(file: NamedTempFile, directory: &Path, name: &str) -> Result<()> {
+    sync_file(file.as_file())?;
+    file.persist(directory.join(name))?;
+    Ok(sync_file(&File::open(directory)?)?)
+}
+
+fn sync_file(file: &File) -> io::Result<()> {
+    #[cfg(test)]
+    super::tests::observe_sync(file);
+    file.sync_all()
+}
