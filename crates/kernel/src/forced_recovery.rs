@@ -8,7 +8,10 @@
 //!
 //! Forcing also commits the replica's uncommitted entries, so equal cursors prove nothing by
 //! themselves. They do if each peer's segments came from epochs that the replica has seen commit.
-//! See `journal/design/lost-shards.md`.
+//!
+//! Invariant: a shard asks for its replacement only once every other shard has answered its query. Each has then
+//! fenced the lost leaders and aborted its moves to the shard. So no export that follows the replacement's cut relies on
+//! modules and keys that were copied to the lost state. See `journal/design/lost-shards.md`.
 
 use std::collections::BTreeSet;
 
@@ -43,6 +46,23 @@ pub enum Comparison {
         nonce: u64,
         peer_view: PeerView,
     },
+    /// The answer of a [loader](crate::ShardLoader), which has no channel to compare and no move to abort.
+    Loading {
+        nonce: u64,
+    },
+}
+
+impl Comparison {
+    /// Returns `None` for an ordinary or a malformed frame.
+    pub fn from_frame(payload: &[u8]) -> Option<Self> {
+        postcard::from_bytes(payload.strip_prefix(&[COMPARISON_VERSION])?).ok()
+    }
+
+    pub fn into_frame(self, destination: ShardId) -> Output {
+        let expects_reply = matches!(self, Self::Query { .. });
+        let payload = encode(&(COMPARISON_VERSION, self)).into();
+        Output::Frame { destination, payload, expects_reply, is_background: false }
+    }
 }
 
 /// What a peer knows of its channel with the forced shard.
@@ -61,6 +81,8 @@ pub struct ForcedRecovery {
     /// The shards that have sent or acknowledged a segment, whether or not the map lists them.
     channel_peers: BTreeSet<ShardId>,
     consistent_peers: BTreeSet<ShardId>,
+    /// Also those that are in conflict, or loading.
+    answered_peers: BTreeSet<ShardId>,
     conflict: Option<String>,
     /// The highest sequence number of this shard's epochs that a peer has seen or fenced off.
     known_epoch: u32,
@@ -83,10 +105,6 @@ impl ForcedRecovery {
         Self { nonce, channel_peers, ..Self::default() }
     }
 
-    pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        self.conflict.is_none().then_some(self.query_time)
-    }
-
     pub fn describe_conflict(&self) -> Option<String> {
         let conflict = self.conflict.as_ref()?;
         Some(format!(
@@ -99,15 +117,21 @@ impl ForcedRecovery {
 impl Kernel {
     /// Why the shard does not serve after a forced recovery.
     pub fn describe_forced_recovery(&self) -> Option<String> {
-        self.forced_recovery.as_ref()?.describe_conflict().or_else(|| {
-            let peer = *self.list_unverified_peers().first()?;
-            Some(format!("the forced recovery needs an answer from shard={peer}"))
-        })
+        match self.list_awaited_peers().first() {
+            Some(peer) => Some(format!("the forced recovery needs an answer from shard={peer}")),
+            None => self.forced_recovery.as_ref()?.describe_conflict(),
+        }
     }
 
-    /// Whether the shard lacks commits that another has seen, so that it can never serve again.
+    /// Whether the shard lacks commits that another has seen, and every other shard has fenced its lost leaders.
     pub fn needs_replacement(&self) -> bool {
         self.forced_recovery.as_ref().is_some_and(|recovery| recovery.conflict.is_some())
+            && self.list_awaited_peers().is_empty()
+    }
+
+    /// When to send the queries of a forced recovery again.
+    pub(crate) fn find_query_time(&self) -> Option<MonotonicTime> {
+        Some(self.forced_recovery.as_ref().filter(|_| !self.needs_replacement())?.query_time)
     }
 
     /// Whether the shard has been replaced, and has yet to compare its channels.
@@ -115,16 +139,19 @@ impl Kernel {
         self.store.get_header().origin == ShardOrigin::UnverifiedReplacement
     }
 
-    fn list_unverified_peers(&self) -> Vec<ShardId> {
+    /// The shards that have yet to agree or, after a conflict, to answer.
+    fn list_awaited_peers(&self) -> Vec<ShardId> {
         let Some(recovery) = &self.forced_recovery else { return Vec::new() };
+        let finished_peers = match recovery.conflict {
+            Some(_) => &recovery.answered_peers,
+            None => &recovery.consistent_peers,
+        };
         let shards = self.lifecycle.get_shards().union(&recovery.channel_peers).copied();
-        shards
-            .filter(|peer| *peer != self.shard && !recovery.consistent_peers.contains(peer))
-            .collect()
+        shards.filter(|peer| *peer != self.shard && !finished_peers.contains(peer)).collect()
     }
 
     pub(crate) fn advance_forced_recovery(&mut self) {
-        let (peers, now) = (self.list_unverified_peers(), self.now.monotonic);
+        let (peers, now) = (self.list_awaited_peers(), self.now.monotonic);
         let Some(recovery) = &mut self.forced_recovery else { return };
         let (nonce, stored_epoch) = (recovery.nonce, self.store.get_header().epoch as u32);
         let fence = stored_epoch.checked_add(SKIPPED_EPOCH_COUNT).expect("epochs are exhausted");
@@ -145,7 +172,7 @@ impl Kernel {
             if is_replacement {
                 self.record_stream_gap();
             }
-        } else if recovery.get_deadline().is_some_and(|deadline| deadline <= now) {
+        } else if recovery.query_time <= now {
             recovery.query_time = now + self.config.retransmit_timeout;
             for peer in peers {
                 self.send_comparison(peer, Comparison::Query { nonce, fence });
@@ -166,9 +193,9 @@ impl Kernel {
 
     /// Returns false if `payload` is an ordinary frame.
     pub(crate) fn receive_comparison(&mut self, peer: ShardId, payload: &[u8]) -> bool {
-        let Some(encoded) = payload.strip_prefix(&[COMPARISON_VERSION]) else { return false };
-        match postcard::from_bytes(encoded) {
-            Ok(Comparison::Query { nonce, fence }) => {
+        let Some(comparison) = Comparison::from_frame(payload) else { return false };
+        match comparison {
+            Comparison::Query { nonce, fence } => {
                 self.raise_fence(peer, fence);
                 self.abort_moves_to(peer);
                 let peer_view = PeerView {
@@ -178,10 +205,9 @@ impl Kernel {
                 };
                 self.send_comparison(peer, Comparison::Answer { nonce, peer_view });
             }
-            Ok(Comparison::Answer { nonce, peer_view }) => {
+            Comparison::Answer { nonce, peer_view } => {
                 let conflict = self.find_conflict(peer, &peer_view);
-                let recovery = self.forced_recovery.as_mut();
-                if let Some(recovery) = recovery.filter(|recovery| recovery.nonce == nonce) {
+                if let Some(recovery) = self.record_answer(peer, nonce) {
                     let PeerView { channel, fence, .. } = peer_view;
                     recovery.known_epoch = recovery.known_epoch.max(channel.peer_epoch).max(fence);
                     match conflict {
@@ -190,9 +216,16 @@ impl Kernel {
                     }
                 }
             }
-            Err(_) => {}
+            Comparison::Loading { nonce } => _ = self.record_answer(peer, nonce),
         }
         true
+    }
+
+    /// Returns the forced recovery, if `nonce` is that of its query.
+    fn record_answer(&mut self, peer: ShardId, nonce: u64) -> Option<&mut ForcedRecovery> {
+        let recovery = self.forced_recovery.as_mut().filter(|recovery| recovery.nonce == nonce)?;
+        recovery.answered_peers.insert(peer);
+        Some(recovery)
     }
 
     /// If only `peer` is behind, it finds that in a forced recovery of its own.
@@ -237,13 +270,6 @@ impl Kernel {
     }
 
     fn send_comparison(&mut self, destination: ShardId, comparison: Comparison) {
-        let expects_reply = matches!(comparison, Comparison::Query { .. });
-        let payload = encode(&(COMPARISON_VERSION, comparison)).into();
-        self.batch.push_output(Output::Frame {
-            destination,
-            payload,
-            expects_reply,
-            is_background: false,
-        });
+        self.batch.push_output(comparison.into_frame(destination));
     }
 }

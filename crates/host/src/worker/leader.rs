@@ -140,6 +140,12 @@ impl Leader {
 
     /// Returns a refusal if the input is a request that the machine cannot be given.
     pub fn handle_input(&mut self, now: Now, input: LeaderInput) -> Option<Output> {
+        if let (Machine::Loader(loader), LeaderInput::Frame { source, payload, .. }) =
+            (&mut self.machine, &input)
+        {
+            loader.handle_frame(*source, payload);
+            self.may_have_batch = true;
+        }
         if self.unsealed_input_bytes > MAX_UNSEALED_INPUT_BYTES
             || matches!(self.machine, Machine::Loader(_))
         {

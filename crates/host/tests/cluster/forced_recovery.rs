@@ -334,6 +334,29 @@ fn replacement_waits_until_the_leader_has_compared_its_channels() {
     assert!(summary.waiting_for.concat().contains("replacement is unfinished"));
 }
 
+/// The command was interrupted after it had begun only the first replacement, and the other shard has a new leader.
+#[test]
+fn lost_shard_is_replaceable_while_another_replacement_is_unfinished() {
+    let mut cluster = start_cluster(6);
+    let lost_shards = [ShardId(2), ShardId(4)];
+    let mut counters =
+        lost_shards.map(|shard| Counter::deploy(&mut cluster, NodeId(1), ShardId(1), shard));
+    cluster.isolate_node(NodeId(6));
+    counters.iter_mut().for_each(|counter| drop(counter.verify_increments(&mut cluster)));
+    force_recovery(&mut cluster, 6);
+    for shard in lost_shards {
+        cluster.run_for(Duration::from_secs(10));
+        let begin = BackupRequest::Restore([1; 32], RestoreStep::BeginReplacement);
+        let request_id =
+            cluster.submit_request(NodeId(1), OPERATOR, RequestBody::Backup(shard, begin));
+        assert_eq!(cluster.wait_for_response(request_id).0, Response::Done);
+        for node in Vec::from_iter(cluster.processes.keys().copied()) {
+            cluster.kill_node(node);
+            cluster.start_node(node);
+        }
+    }
+}
+
 #[test]
 fn answers_reach_a_forced_shard_whose_preferred_leader_is_lost() {
     let mut cluster = start_cluster(12);

@@ -4,7 +4,7 @@
 use std::{mem, ops::ControlFlow};
 
 use vatwork_types::{
-    MonotonicTime, Now,
+    MonotonicTime, Now, ShardId,
     backup::{ArchiveId, BackupResponse, RestoreProgress, RestoreStep, Row, decode_chunk},
     request::{ReplyAddress, RequestError, Response},
     state::{Overlay, StateReader, Write, WriteSet},
@@ -12,6 +12,7 @@ use vatwork_types::{
 };
 
 use crate::{
+    forced_recovery::Comparison,
     identity::HolderId,
     storage::{
         Key, KeyRange, decode, encode,
@@ -52,6 +53,13 @@ impl ShardLoader {
     /// Releases `response` with the next batch.
     pub fn send_response(&mut self, reply_to: ReplyAddress, response: Response) {
         self.outputs.push(Output::Response { reply_to, response });
+    }
+
+    /// Answers the query of a forced shard, whose own replacement would otherwise wait for this one. Drops other frames.
+    pub fn handle_frame(&mut self, source: ShardId, payload: &[u8]) {
+        if let Some(Comparison::Query { nonce, .. }) = Comparison::from_frame(payload) {
+            self.outputs.push(Comparison::Loading { nonce }.into_frame(source));
+        }
     }
 
     /// Writes nothing unless the loader [is loading](Self::is_loading) afterwards.

@@ -10,7 +10,7 @@ use vatwork_types::{
 
 use super::Kernel;
 use crate::{
-    forced_recovery::ForcedRecovery, scheduler::WorkClass, storage::schema::ConfirmedEpochKey,
+    scheduler::WorkClass, storage::schema::ConfirmedEpochKey,
     tuning::MIN_STEP_COST_NS,
 };
 
@@ -21,8 +21,7 @@ impl Kernel {
     /// Like `get_next_deadline`, without the commits that only record elapsed time.
     pub fn get_work_deadline(&self) -> Option<MonotonicTime> {
         if !self.has_epoch() || self.is_replication_congested() {
-            let query_time = self.forced_recovery.as_ref().and_then(ForcedRecovery::get_deadline);
-            return self.batch.get_deadline().or(query_time);
+            return self.batch.get_deadline().or_else(|| self.find_query_time());
         }
         let now = self.now.monotonic;
         if self.garbage.has_new_items() {

@@ -110,11 +110,11 @@ fn replacement_does_not_serve_if_a_frame_of_the_lost_shard_arrived_after_the_cut
     // The comparison would make shard 1 ignore those frames.
     client.broken_links.insert((LOST_SHARD, 1));
     client.force_recovery(LOST_SHARD, Default::default());
-    client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
-    client.broken_links.clear();
-    let (_, outdated_steps) = client.plan_replacement_steps().remove(0);
-    client.frames.extend(late_frames);
     client.run_for(Duration::from_millis(10));
+    let (_, outdated_steps) = client.plan_steps_for_shards(&[ShardId(LOST_SHARD)].into()).remove(0);
+    client.broken_links.clear();
+    client.frames.extend(late_frames);
+    client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
     client.load_replacement(LOST_SHARD, outdated_steps);
     client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
 

@@ -410,3 +410,39 @@ fn keys_that_are_used_before_and_during_a_move_leave_with_their_component() {
         client.audit_state();
     }
 }
+
+/// The destination has the copies and has answered the hold when it is lost, and the source misses its first query.
+#[test]
+fn component_keeps_its_module_and_keys_if_its_destination_is_replaced_during_the_hold() {
+    let (source, destination, member) = (2, 3, 4);
+    let mut client = Client::new(member);
+    let (service, component) = spawn_component(&mut client, source);
+    let holder = client.spawn_service(member).root;
+    client.call_method::<()>(holder, "keep", service.root);
+    assert_eq!(add_with_key(&mut client, 1, &format_unnamed_key(1), component), create_total(1));
+    let empty_state = client.copy_state(destination);
+    let other_module = client.engine.register_module(create_service_manifest(2), run_service);
+    client.try_spawn(destination, other_module, ()).unwrap();
+    client.run_until_idle();
+    client.is_registry_down = true;
+
+    client.broken_links.insert((member, source));
+    let move_request = client.submit_move(service.admin, destination, 5000);
+    client.run_for(Duration::from_millis(300));
+    assert_eq!(count_rows(&mut client, destination, USED_KEYS_TAG), 1);
+    client.broken_links.insert((destination, source));
+    client.force_recovery(destination, empty_state);
+    client.run_for(Duration::from_millis(300));
+    client.broken_links.remove(&(destination, source));
+    client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
+    let (_, steps) = client.plan_replacement_steps().remove(0);
+    client.broken_links.clear();
+    client.run_for(Duration::from_secs(2));
+    client.load_replacement(destination, steps);
+    client.run_for(Duration::from_secs(2));
+
+    assert_conflict(add_with_key(&mut client, 1, &format_unnamed_key(2), component));
+    assert_eq!(client.call_method::<u64>(service.root, "add", 0), 1);
+    assert!(matches!(client.wait_for_move(move_request), Err(ServiceError::MoveAborted { .. })));
+    client.audit_state();
+}
