@@ -69,11 +69,31 @@ A route with "a version above every survivor's" was the first plan for a lost ho
 Partial rows are discarded by the exporter, with the shard itself as the destination. Terminating the component would have needed a sweeper that
 tolerates events without lanes and notifications without watchers, and one mistake from a false proof.
 
+### An export after the cut
+
+A forced shard's query aborts the moves to it. But the shard asked for its replacement at the first conflict, and stopped repeating its queries, so one lost packet left a source unaware.
+
+1. Shard 3 has the module and the keys, answers the hold, and is lost. Its query to the source, shard 2, is dropped.
+2. Shard 1 reports a conflict, and `replace-shards` takes its cut. The component is still in shard 2, so no loss is reported.
+3. The last member answers the hold, and shard 2 exports. The replacement imports an image without its module and keys.
+
+A kernel test with that schedule left a component that never answered again, while the control group had no copy of its module.
+
+| Option | Verdict |
+|---|---|
+| The replacement refuses such an image | Reasoned only. The source has deleted the rows, so the component would be lost needlessly. |
+| Every cut aborts the moves | Reasoned only. Backups would abort them too. |
+| The plan requires each survivor's fence | Reasoned only. A fence of an earlier recovery looks the same. |
+| A shard asks for its replacement only once every shard has answered | Built. The command needs them all anyway. A shard whose own replacement is unfinished answers too, or an interrupted command could never be repeated. |
+
+## A cycle without credit
+
+With one byte of credit, seed 451 of the random loss of shards still had a backlog after 600 simulated seconds. Neither moves nor the loss caused it. One component's inbox stayed at
+70 to 80 events, and it ran 0.4 deliveries a second: its deliveries added events that it had to deliver itself, and the [128 credits of a cycle](flows.md) were less than one event. So it lived on the overdraft.
+Each credit of a cycle now covers at least one event. The default credit is as large as the largest body, so no real cluster was affected.
+
 ## What remains
 
-- A source that exports after the cut to a destination that is then replaced sends an image whose modules and keys were lost. A forced shard's first query aborts
-  such moves, so this needs a source that has not received it, and a cut within seconds of the loss. It was not tested.
-- With one byte of credit, 1 seed of 633 with a lost shard was still draining a backlog after 600 simulated seconds. The cause was not established.
 - The simulator's traffic is too sparse for automatic placement, which a quarter of its seeds with moves enable. Added floods gave 7 automatic moves in about 250 seeds.
   With them 2 of 1,000 seeds, and with a steady pair of components 4 of about 200, were still working off a backlog when their 180 s ended. The four traces that were
   read had credits of 1,000 or 4,000 bytes and were still making progress. Whether moves contribute was not established. Neither workload was kept.

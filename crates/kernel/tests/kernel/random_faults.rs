@@ -383,7 +383,8 @@ fn survivors_keep_every_guarantee_when_other_shards_are_lost_and_replaced() {
 #[test]
 fn survivors_keep_every_guarantee_when_shards_are_lost_while_components_move() {
     let mut move_count = 0;
-    for seed in list_seeds() {
+    // In seed 451, a cycle must grow although its credit is smaller than one event.
+    for seed in list_seeds().chain([451]) {
         println!("seed={seed}");
         let mut simulation = Simulation::with_moves(seed);
         let roots = simulation.components.iter().map(|component| component.root);

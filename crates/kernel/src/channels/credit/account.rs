@@ -64,8 +64,9 @@ impl Balance {
             now.duration_since(cycle_time).div_duration_f64(CYCLE_CREDIT_PERIOD) as u64;
         let credit_count =
             (CYCLE_CREDIT_COUNTS.start() + period_count).min(*CYCLE_CREDIT_COUNTS.end());
+        // Credits that cover no event would leave the cycle with one delivery in each `MAX_OVERDRAFT_DELAY`.
         let cycle_bytes = credit_bytes
-            .min(self.message_bytes.saturating_mul(self.cycle_credit_length))
+            .clamp(self.message_bytes, self.message_bytes.saturating_mul(self.cycle_credit_length))
             .saturating_mul(credit_count);
         let covered_bytes = cycle_bytes / size.weight.max(1);
         QueueSize { byte_count: size.byte_count.saturating_sub(covered_bytes), ..size }
