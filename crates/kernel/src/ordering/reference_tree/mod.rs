@@ -284,9 +284,13 @@ impl Kernel {
         let home = component.shard;
         let is_valid = match change {
             TreeChange::Introduce | TreeChange::Close | TreeChange::Dissolve => home != self.shard,
+            // A member ignores a held route. It can name a replacement as the host that was lost.
+            TreeChange::IntroduceWithRoute(Route { state: RouteState::Held, .. }) => {
+                home != self.shard
+            }
             TreeChange::IntroduceWithRoute(Route { version, host, state }) => {
                 home != self.shard
-                    && matches!(state, RouteState::Open | RouteState::Held)
+                    && state == RouteState::Open
                     && self.is_plausible_route(component, version, host)
             }
             TreeChange::Register | TreeChange::Join => home == self.shard,
