@@ -1,6 +1,6 @@
-# A termination delays the shard that its waiters have moved to
+# A termination delayed the shard that its waiters have moved to
 
-Open. On 80 machines, `settlement` with automatic placement ends by terminating ten contracts, each with about 200 waiters of about 80 watches. Other calls to those markets then took up to 2.8 s, against 0.14 s spread and 0.25 s with `near`.
+Fixed, but not measured again on 80 machines. On 80 machines, `settlement` with automatic placement ends by terminating ten contracts, each with about 200 waiters of about 80 watches. Other calls to those markets then took up to 2.8 s, against 0.14 s spread and 0.25 s with `near`.
 [Grouping the probes](../design/moves.md) did not cure it. The delay has two parts.
 
 ## A burst of 0.4 to 0.8 s
@@ -35,12 +35,30 @@ So the slowest calls waited in the client. The benchmark doubles its delay with 
 - Repeated probes: in the kernel test, twice the watches take about the same items.
 - A flush that waits for a timer: the variant ends within 17 rounds.
 
-## Options, none of them built
+## The cause
 
-| Option | Cost |
+Counting items was a wrong guess. The work of the market's shard showed the cause at once. A kernel test had 200 waiters of 80 watches from 40 former hosts, and an empty cache, as after an idle period.
+
+| Estimated work of the market's shard, ms | Never moved | Moved | Bytes in all frames, moved |
+|---|---|---|---|
+| Private proof, before | 92 | 183 | 554,000 |
+| With one query for each former host | 92 | 96 | 24,000 |
+| And without reading the promises of unserved watchers | 28 | 32 | 26,000 |
+| Shared proof, before | 225 | 162 | 1,769,000 |
+| With both changes, and without the groups' round trip to the market | 179 | 148 | 1,086,000 |
+
+Each row is one deterministic run. The two "before" rows emulate the old probes with a temporary switch in the new code, and include its queries. The thread's CPU time was within a factor of 2 of the estimate, on a loaded machine.
+
+The contracts of `settlement` use only the resolvers of private calls, by their source code, so their proofs are private. A waiter that has not moved then sends nothing. A moved one read the proxy of each watch, and sent
+them all to its former host. For a shared proof it always was cheaper than one that has not moved, although it sends more items, because its former host examines the records.
+
+| Option | Verdict |
 |---|---|
-| All flushes of a shard share one round trip to each former host and holder | A flush may only use a round trip that began after it, so this changes the ordering protocol. |
-| All flushes of a shard have one share of its thread | Proofs arrive later. The groups are handled with their frames, outside the flush's task. |
-| Admission ignores a backlog that flushes have caused | It leaves the burst, and can miss a real overload. |
+| One query to each shard with records, answered behind its outcomes and with its settled promises that are still queued | Built, in `ordering/record_queries.rs`. A private proof implies that its results are in their records, so only the way from there is left to flush. |
+| A group leaves behind its own shard's results, which counts as the round trip to that shard | Built. Any item that leaves a holder after the flush has begun proves as much as a round trip. |
+| The index of watches reads a promise only for a join that has a result | Built. It halves the reads of every first flush, moved or not. |
+| All flushes of a shard share one item for each former host | Not built. It would make a waiter wait for another one's holders, unless the groups stayed separate inside the item, which saves nothing. |
+| All flushes of a shard have one share of its thread, or admission ignores their backlog | Not built. Both leave the work. |
 
-Test: `expected_failure_of_termination_whose_waiters_have_moved`. It counts the items, and shows neither the CPU time nor the refusals.
+Tests: `termination_costs_the_shard_of_its_waiters_little_more_if_they_have_moved_there` and `frames_of_a_private_proof_do_not_grow_with_the_watches_of_moved_waiters`.
+Directed tests fail if the answer skips the flow queues, lists nothing, or ignores a long settlement queue, and if a group skips its own shard's flow queues.

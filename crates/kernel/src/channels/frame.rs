@@ -103,6 +103,8 @@ pub enum Item {
     ProbeGroup(Box<crate::ordering::probe_groups::ProbeGroup>),
     /// An event for the [stream](crate::streams) with this name, from a component whose home is the receiver.
     StreamEvent(String, Box<StreamEvent>),
+    RecordQuery(Box<crate::ordering::record_queries::RecordQuery>),
+    RecordAnswer(Box<crate::ordering::record_queries::RecordAnswer>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -186,6 +186,8 @@ impl Kernel {
             Item::CycleSearch(search) => self.queue_garbage(Garbage::CycleSearch(search)),
             Item::WatchProbe(_)
             | Item::ProbeGroup(_)
+            | Item::RecordQuery(_)
+            | Item::RecordAnswer(_)
             | Item::ProbesLost
             | Item::Tree(..)
             | Item::Round(_)

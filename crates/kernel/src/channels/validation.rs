@@ -110,6 +110,8 @@ impl Kernel {
             | Item::Chunk(_)
             | Item::ReleaseBody(_)
             | Item::Decider(_)
+            | Item::RecordQuery(_)
+            | Item::RecordAnswer(_)
             | Item::ProbesLost
             | Item::RejectionReceipt(..)
             | Item::TrailerMarker(_)

@@ -9,10 +9,7 @@ use vatwork_types::{
 };
 
 use super::Kernel;
-use crate::{
-    scheduler::WorkClass, storage::schema::ConfirmedEpochKey,
-    tuning::MIN_STEP_COST_NS,
-};
+use crate::{scheduler::WorkClass, storage::schema::ConfirmedEpochKey, tuning::MIN_STEP_COST_NS};
 
 /// Writes that no output depends on are committed at once above this size.
 const MAX_LAZY_BYTES: usize = 64 << 10;

@@ -26,6 +26,8 @@ impl Kernel {
         match item {
             Item::WatchProbe(probe) => self.advance_probe(probe),
             Item::ProbeGroup(group) => self.advance_probe_group(group),
+            Item::RecordQuery(query) => self.answer_record_query(peer, *query),
+            Item::RecordAnswer(answer) => self.receive_record_answer(peer, *answer),
             Item::ProbesLost => self.repeat_probes(),
             Item::Tree(component, change) => self.receive_tree_change(peer, component, change),
             Item::Round(signal) => self.receive_round_signal(peer, signal),

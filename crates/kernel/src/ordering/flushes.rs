@@ -18,6 +18,7 @@ use vatwork_types::{MonotonicTime, ShardId};
 use super::{
     probe_groups::ProbeGroup,
     probes::{Answer, RoundTrip, WatchProbe},
+    record_queries::{RecordAnswer, RecordQuery},
     watches::WatchKey,
 };
 use crate::{
@@ -43,7 +44,7 @@ const MAX_PROBE_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum FlushKind {
     /// The watches whose promises have settled in this shard. It sends nothing, unless the component has moved away
-    /// from the records of its own calls: it then includes every watch of another shard's promise.
+    /// from the records of its own calls: it then [queries](super::record_queries) their shards first.
     SettledWatches,
     /// All watches, except monitors.
     Watches,
@@ -131,6 +132,18 @@ struct Flush {
     round_trips: BTreeMap<RoundTrip, Option<Vec<PromiseId>>>,
     /// By the shard of their records, the elements of `awaited` that are about to be probed as a group.
     groups: BTreeMap<ShardId, Vec<PromiseId>>,
+    /// The shards that have yet to answer a query. `cursor` advances only once all have.
+    queried_shards: BTreeSet<ShardId>,
+    /// The `unserved_promises` of each answer, unless they were empty.
+    unserved_promises: BTreeMap<ShardId, Option<Vec<PromiseId>>>,
+}
+
+impl Flush {
+    fn may_be_unserved(&self, promise: PromiseId) -> bool {
+        self.unserved_promises.get(&promise.shard).is_some_and(|promises| {
+            promises.as_ref().is_none_or(|promises| promises.binary_search(&promise).is_ok())
+        })
+    }
 }
 
 #[derive(Default)]
@@ -189,8 +202,19 @@ impl Kernel {
         self.store.routes.find_route(self.get_component_id(component)).is_some()
     }
 
+    /// The shards to which a flush of `kind` sends a query.
+    fn list_queried_shards(&self, component: HolderId, kind: FlushKind) -> BTreeSet<ShardId> {
+        let index = self.ordering.watches.find_index(component);
+        let index =
+            index.filter(|_| kind == FlushKind::SettledWatches && self.may_have_moved(component));
+        let shards = index.into_iter().flat_map(|index| index.iter_record_shards(ShardId::CONTROL));
+        shards.filter(|shard| *shard != self.shard).collect()
+    }
+
     fn is_flush_empty(&mut self, component: HolderId, kind: FlushKind) -> bool {
-        let has_moved = kind == FlushKind::SettledWatches && self.may_have_moved(component);
+        if !self.list_queried_shards(component, kind).is_empty() {
+            return false;
+        }
         let index = self.ordering.watches.find_index(component).filter(|index| index.is_complete());
         match (kind, index) {
             (FlushKind::Dependencies, _) => {
@@ -199,11 +223,6 @@ impl Kernel {
             }
             (_, None) => !self.has_watchers(component),
             (FlushKind::Watches, Some(index)) => !index.has_watches(),
-            (FlushKind::SettledWatches, Some(index))
-                if has_moved && index.has_remote_watches(self.shard) =>
-            {
-                false
-            }
             (FlushKind::SettledWatches, Some(index)) => {
                 let queued_promises = self.settlements.iter_queued_promises();
                 !index.has_watches()
@@ -247,15 +266,20 @@ impl Kernel {
         }
     }
 
-    /// Sends every probe again, because a shard that has lost its state may have had it.
+    /// Sends every probe and query again, because a shard that has lost its state may have had it.
     pub(super) fn repeat_probes(&mut self) {
-        let mut components = BTreeSet::new();
+        let (mut components, mut queries) = (BTreeSet::new(), BTreeMap::new());
         for (&(component, _), flush) in &mut self.ordering.flushes.running {
             flush
                 .probe_times
                 .extend(flush.awaited.keys().map(|promise| (self.now.monotonic, *promise)));
             flush.round_trips.clear();
             components.insert(component);
+            queries
+                .extend(flush.queried_shards.iter().map(|shard| ((component, *shard), flush.id)));
+        }
+        for ((component, shard), id) in queries {
+            self.query_records(shard, component, id);
         }
         components.into_iter().for_each(|component| self.wake_task(get_flush_task(component)));
     }
@@ -288,13 +312,10 @@ impl Kernel {
         } else if let Some((_, promises)) = flush.groups.pop_first() {
             let id = flush.id;
             for page in promises.chunks(PAGE_LENGTH) {
-                self.advance_probe_group(ProbeGroup::new(
-                    self.get_sender(component),
-                    self.shard,
-                    id,
-                    page,
-                ));
+                self.send_probe_group(component, id, page);
             }
+        } else if !flush.queried_shards.is_empty() {
+            return false;
         } else if !matches!(flush.cursor, Cursor::End) && flush.awaited.len() < MAX_AWAITED_COUNT {
             self.visit_next_promises(component, kind);
         } else if flush.awaited.is_empty() {
@@ -318,14 +339,26 @@ impl Kernel {
             // The watches that the index has read have the number 0.
             _ => Cursor::Watches(Bound::Unbounded, self.ordering.watches.get_number_end().max(1)),
         };
+        let queried_shards = self.list_queried_shards(component, kind);
+        self.ordering.flushes.flush_count += 1;
+        let number = self.ordering.flushes.flush_count;
+        let id = FlushId { kind, epoch: self.names.get_epoch(), number };
+        queried_shards.iter().for_each(|shard| self.query_records(*shard, component, id));
         let flushes = &mut self.ordering.flushes;
-        flushes.flush_count += 1;
-        let id = FlushId { kind, epoch: self.names.get_epoch(), number: flushes.flush_count };
         let ticket = flushes.requested.remove(&key).expect("flush is requested");
-        let (awaited, probe_times, round_trips, groups) = Default::default();
-        flushes
-            .running
-            .insert(key, Flush { id, ticket, cursor, awaited, probe_times, round_trips, groups });
+        let (awaited, probe_times, round_trips, groups, unserved_promises) = Default::default();
+        let flush = Flush {
+            id,
+            ticket,
+            cursor,
+            awaited,
+            probe_times,
+            round_trips,
+            groups,
+            queried_shards,
+            unserved_promises,
+        };
+        flushes.running.insert(key, flush);
         true
     }
 
@@ -354,14 +387,14 @@ impl Kernel {
         if !has_more {
             flush.cursor = Cursor::End;
         }
+        if kind == FlushKind::SettledWatches {
+            promises.retain(|(promise, _)| {
+                self.settlements.is_queued(*promise) || flush.may_be_unserved(*promise)
+            });
+        }
         self.store.add_cost(100 * PAGE_LENGTH as u64);
         for (promise, subscriber_end) in promises {
-            if kind != FlushKind::SettledWatches
-                || self.settlements.is_queued(promise)
-                || (promise.shard != self.shard && self.may_have_moved(component))
-            {
-                self.await_promise(component, kind, promise, subscriber_end);
-            }
+            self.await_promise(component, kind, promise, subscriber_end);
         }
     }
 
@@ -465,6 +498,17 @@ impl Kernel {
         }
     }
 
+    pub(super) fn receive_record_answer(&mut self, peer: ShardId, answer: RecordAnswer) {
+        let RecordAnswer { query: RecordQuery { owner, flush }, unserved_promises } = answer;
+        let Some((component, flush)) = self.find_flush(owner, self.shard, flush) else { return };
+        if flush.queried_shards.remove(&peer) {
+            if unserved_promises.as_ref().is_none_or(|promises| !promises.is_empty()) {
+                flush.unserved_promises.insert(peer, unserved_promises);
+            }
+            self.wake_task(get_flush_task(component));
+        }
+    }
+
     /// `probe` is about to leave this shard.
     pub(super) fn record_probed_shard(&mut self, probe: &WatchProbe) {
         let flush = self.find_probing_flush(probe);
@@ -546,6 +590,15 @@ impl Kernel {
                 self.clear_promise(component, kind, promise);
             }
         }
+        // The component no longer depends on a shard without a watched record.
+        if let Some(flush) =
+            self.ordering.flushes.running.get_mut(&(component, FlushKind::SettledWatches))
+            && let Some(index) = self.ordering.watches.find_index(component)
+            && index.iter_record_shards(promise.shard).next() != Some(promise.shard)
+            && flush.queried_shards.remove(&promise.shard)
+        {
+            self.wake_task(get_flush_task(component));
+        }
     }
 
     /// A message or a follower of `component` has begun to wait for `promise`.
@@ -586,6 +639,9 @@ impl Kernel {
     /// Names a promise that a flush of `component` awaits, and the shard that its probe went to.
     pub(super) fn describe_flush(&self, component: HolderId) -> Option<String> {
         let flushes = FLUSH_KINDS.map(|kind| self.ordering.flushes.running.get(&(component, kind)));
+        if let Some(shard) = flushes.into_iter().find_map(|flush| flush?.queried_shards.first()) {
+            return Some(format!("shard={shard}, which has the records of watched promises"));
+        }
         let (promise, state) =
             flushes.into_iter().find_map(|flush| flush?.awaited.first_key_value())?;
         Some(match state.probed_shard {

@@ -9,6 +9,7 @@
 //! | `dispatch` | Passes items, tasks and terminations to the modules below. |
 //! | [`locations`] | Where the resolver of each unsettled promise is. |
 //! | [`probes`], [`probe_groups`] | Finds out whether a promise is decided. |
+//! | [`record_queries`] | Replaces the probes of a moved component for a private proof. |
 //! | `watches` | Indexes a component's unserved watches and incomplete joins. |
 //! | [`flushes`] | Probes each promise that a component awaits. |
 //! | [`exits`] | What a terminated component flushes, and whether its proof is private. |
@@ -26,6 +27,7 @@ pub mod locations;
 pub mod probe_groups;
 pub mod probes;
 pub mod proofs;
+pub mod record_queries;
 pub mod reference_tree;
 pub mod senders;
 mod switch_scan;

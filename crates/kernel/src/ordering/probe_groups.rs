@@ -14,11 +14,12 @@ use super::{
 use crate::{
     Kernel,
     channels::frame::Item,
-    identity::{PromiseId, Sender},
+    identity::{HolderId, PromiseId, Sender},
 };
 
-/// The round trips of a group are sequential, so it leaves further ones to probes, which make them in parallel.
-const MAX_ROUND_TRIP_COUNT: usize = 4;
+/// The round trips of a group are sequential, so it leaves further ones to probes, which make them in parallel. The
+/// first is its way from the host.
+const MAX_ROUND_TRIP_COUNT: usize = 5;
 /// The records of one chain that a group examines at a time. A retried call has two.
 const MAX_RECORD_COUNT: usize = 4;
 
@@ -43,26 +44,6 @@ pub struct ProbeGroup {
 }
 
 impl ProbeGroup {
-    /// `promises` are not empty, and have their records in one shard other than `host`.
-    pub(super) fn new(
-        owner: Sender,
-        host: ShardId,
-        flush: FlushId,
-        promises: &[PromiseId],
-    ) -> Box<Self> {
-        let (record_shard, round_trips) = (promises[0].shard, Vec::new());
-        let promises = promises.iter().map(|promise| (*promise, Some(*promise))).collect();
-        Box::new(Self {
-            owner,
-            host,
-            flush,
-            record_shard,
-            leg: Leg::Records,
-            round_trips,
-            promises,
-        })
-    }
-
     /// The shard in which the group takes its next step.
     pub fn get_destination(&self) -> ShardId {
         match self.leg {
@@ -74,6 +55,28 @@ impl ProbeGroup {
 }
 
 impl Kernel {
+    /// `promises` are not empty, and have their records in one other shard. The group leaves like one that returns
+    /// from a round trip to this shard, which usually has some of their resolvers.
+    pub(super) fn send_probe_group(
+        &mut self,
+        component: HolderId,
+        flush: FlushId,
+        promises: &[PromiseId],
+    ) {
+        let (owner, host, record_shard) =
+            (self.get_sender(component), self.shard, promises[0].shard);
+        let trip = RoundTrip { shard: host, creator: owner.to_holder(record_shard) };
+        self.advance_probe_group(Box::new(ProbeGroup {
+            owner,
+            host,
+            flush,
+            record_shard,
+            leg: Leg::Holder(trip),
+            round_trips: vec![trip],
+            promises: promises.iter().map(|promise| (*promise, Some(*promise))).collect(),
+        }));
+    }
+
     /// Takes `group` as far as it gets in this shard.
     pub(super) fn advance_probe_group(&mut self, mut group: Box<ProbeGroup>) {
         while group.get_destination() == self.shard {

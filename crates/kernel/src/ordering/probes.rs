@@ -36,7 +36,7 @@ pub(super) enum Answer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct RoundTrip {
     pub shard: ShardId,
-    creator: HolderId,
+    pub creator: HolderId,
 }
 
 impl RoundTrip {

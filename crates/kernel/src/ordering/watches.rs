@@ -67,10 +67,15 @@ impl WatchIndex {
         !self.watches.is_empty()
     }
 
-    /// Whether the record of a watched promise is outside `shard`.
-    pub fn has_remote_watches(&self, shard: ShardId) -> bool {
-        let ends = [self.watches.first_key_value(), self.watches.last_key_value()];
-        ends.into_iter().flatten().any(|((promise, _), _)| promise.shard != shard)
+    /// The shards that have the record of a watched promise, from `start` on.
+    pub fn iter_record_shards(&self, start: ShardId) -> impl Iterator<Item = ShardId> {
+        let find_shard = |shard| {
+            let first_promise = PromiseId { shard, is_monitor: false, epoch: 0, counter: 0 };
+            Some(self.watches.range((first_promise, 0)..).next()?.0.0.shard)
+        };
+        std::iter::successors(find_shard(start), move |shard| {
+            find_shard(ShardId(shard.0.checked_add(1)?))
+        })
     }
 
     /// The watches from `start` on, each with its number.
@@ -145,11 +150,14 @@ impl Kernel {
         for (WatcherKey(_, name), watcher) in
             page.into_iter().filter(|(_, row)| row.unsettled_count > 0)
         {
+            let has_results = watcher.unsettled_count < watcher.subscriptions.len();
             for watch in watcher.subscriptions {
+                let is_served = has_results
+                    && watch.index < self.store.get_promise(watch.promise).subscribers.start;
                 // These watches precede every flush, so they get the first number.
-                match self.store.get_promise(watch.promise).subscribers.start <= watch.index {
-                    true => self.ordering.watches.insert_watch(component, watch, 0),
-                    false => self.add_joined_result(component, name, watch.promise),
+                match is_served {
+                    false => self.ordering.watches.insert_watch(component, watch, 0),
+                    true => self.add_joined_result(component, name, watch.promise),
                 }
             }
         }

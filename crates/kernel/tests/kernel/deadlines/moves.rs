@@ -147,6 +147,64 @@ fn private_proof_follows_a_result_whose_record_has_stayed_in_the_former_host() {
     assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
 }
 
+/// Subscriptions that arrive with the query leave the results in the settlement queue, and earlier ones in a flow queue.
+#[test]
+fn private_proof_follows_the_results_that_wait_in_the_queues_of_the_former_host() {
+    for (is_subscribed, call_count) in [(true, 900), (false, 900), (false, 1500)] {
+        // Without the link for the subscriptions, the image has to fit into one window.
+        let flow_credit_bytes = if is_subscribed { 20_000 } else { 16 << 20 };
+        let config = KernelConfig { flow_credit_bytes, ..Default::default() };
+        let mut scenario = Scenario::with_config(4, config);
+        let [escrow, _, payer] = [2, 3, 4].map(|shard| scenario.spawn_peer(shard));
+        scenario.escrow = escrow;
+        scenario.call(payer.admin, SUSPEND, ());
+        for _ in 0..call_count {
+            scenario.call(escrow.root, "call_and_watch", (payer.root, RESULT));
+        }
+        scenario.watch_proof(escrow, payer);
+        scenario.client.submit_move(escrow.admin, 3, 5000);
+        scenario.client.run_until(|cluster| cluster.get_statistics(2).move_count == 1);
+        scenario.client.broken_links.extend((!is_subscribed).then_some((3, 2)));
+        scenario.client.run_for(Duration::from_secs(1));
+        scenario.client.broken_links.extend(is_subscribed.then_some((2, 3)));
+        // Each call makes the payer drop the resolver of the previous one.
+        scenario.call(payer.admin, RESUME, ());
+        scenario.client.run_for(Duration::from_secs(3));
+        scenario.call(payer.root, "resolve", ());
+        scenario.request_termination(payer);
+        scenario.client.run_for(Duration::from_secs(3));
+        let wait = scenario.client.inspect_owner(escrow.root).wait;
+        assert_eq!(wait.unwrap(), "shard=2, which has the records of watched promises");
+        scenario.client.broken_links.clear();
+        let labels = scenario.read_labels();
+        // A log keeps its last 1,024 records.
+        let proof_index = labels.iter().position(|label| *label == PROOF);
+        assert_eq!(proof_index, Some(call_count.min(1023)), "is_subscribed={is_subscribed}");
+    }
+}
+
+#[test]
+fn timer_follows_the_results_that_wait_in_its_own_shard_for_the_link_to_the_former_host() {
+    const CALL_COUNT: usize = 100;
+    let config = KernelConfig { flow_credit_bytes: 2000, ..Default::default() };
+    let mut scenario = Scenario::with_config(3, config);
+    let [escrow, payer] = [2, 3].map(|shard| scenario.spawn_peer(shard));
+    scenario.escrow = escrow;
+    scenario.call(payer.admin, SUSPEND, ());
+    for _ in 0..CALL_COUNT {
+        scenario.call(escrow.root, "call_and_watch", (payer.root, RESULT));
+    }
+    scenario.client.move_component(escrow.admin, 3).unwrap();
+    scenario.client.run_until_idle();
+    scenario.client.broken_links.insert((3, 2));
+    scenario.call(payer.admin, RESUME, ());
+    scenario.call(payer.root, "resolve", ());
+    scenario.set_timer(Duration::from_millis(500));
+    scenario.client.run_for(Duration::from_secs(1));
+    scenario.client.broken_links.clear();
+    scenario.assert_timer_follows(CALL_COUNT);
+}
+
 #[test]
 fn timer_follows_the_result_of_a_callee_that_has_moved_before_or_after_the_call() {
     for (is_call_first, payer_shard) in [(true, 4), (false, 4), (true, 2), (false, 2)] {

@@ -77,17 +77,32 @@ fn flush_of_a_moved_component_needs_one_item_for_all_its_watches_in_a_former_hos
     assert_eq!(item_counts[0], item_counts[1]);
 }
 
-/// Returns the items that the cluster sends until each waiter of a market has a contract's proof and rejection.
+/// What it takes until each waiter of a market has a contract's proof and rejection.
+#[derive(Debug)]
+struct TerminationCost {
+    /// These two are of the market's shard, whose cache is empty.
+    work_ns: u64,
+    read_count: u64,
+    /// Of all shards.
+    frame_bytes: usize,
+}
+
 /// A waiter has pending calls to the hub and to each contract, which it made in one of `homes`.
-fn count_termination_items(homes: Range<u32>, waiter_count: usize) -> usize {
+fn measure_termination(
+    homes: Range<u32>,
+    contract_count: usize,
+    is_private: bool,
+) -> TerminationCost {
     const MARKET_SHARD: u32 = 3;
-    const CONTRACT_COUNT: usize = 10;
+    const WAITER_COUNT: usize = 40;
     let mut scenario = Scenario::with_config(8, KernelConfig::default());
     let hub = scenario.spawn_peer(2);
-    let contracts = [MARKET_SHARD; CONTRACT_COUNT].map(|shard| scenario.spawn_peer(shard));
+    let contracts = Vec::from_iter((0..contract_count).map(|_| scenario.spawn_peer(MARKET_SHARD)));
     let waiters =
-        Vec::from_iter(homes.cycle().take(waiter_count).map(|home| scenario.spawn_peer(home)));
-    scenario.share_result(contracts[0]);
+        Vec::from_iter(homes.cycle().take(WAITER_COUNT).map(|home| scenario.spawn_peer(home)));
+    if !is_private {
+        scenario.share_result(contracts[0]);
+    }
     for callee in contracts.iter().chain([&hub]) {
         scenario.call(callee.admin, SUSPEND, ());
     }
@@ -99,28 +114,39 @@ fn count_termination_items(homes: Range<u32>, waiter_count: usize) -> usize {
         scenario.client.move_component(waiter.admin, MARKET_SHARD).unwrap();
     }
     scenario.client.run_until_idle_for(TREE_IDLE_TIME);
+    scenario.client.restart_leader(MARKET_SHARD);
+    scenario.client.run_until_idle_for(TREE_IDLE_TIME);
+    let read_totals = |cluster: &mut Cluster| {
+        let Shard { kernel, state, .. } = cluster.get_shard(MARKET_SHARD);
+        (kernel.get_estimated_work_ns(), state.read_count.get())
+    };
+    let (initial_work_ns, initial_read_count) = read_totals(&mut scenario.client);
     let arguments = TerminateArguments { reason: "test".into() };
     scenario.submit_call(contracts[0].admin, TERMINATE, arguments);
-    let mut item_count = 0;
+    let mut frame_bytes = 0;
     scenario.client.run_until(|cluster| {
-        for (_, _, frame) in &cluster.frames {
-            vatwork_kernel::edit_frame_items(frame, |items| item_count += items.len());
-        }
-        cluster.get_statistics(MARKET_SHARD).notification_count == 2 * waiter_count as u64
+        frame_bytes += cluster.frames.iter().map(|(_, _, frame)| frame.len()).sum::<usize>();
+        cluster.get_statistics(MARKET_SHARD).notification_count == 2 * WAITER_COUNT as u64
     });
-    item_count
+    let (work_ns, read_count) = read_totals(&mut scenario.client);
+    let (work_ns, read_count) = (work_ns - initial_work_ns, read_count - initial_read_count);
+    TerminationCost { work_ns, read_count, frame_bytes }
 }
 
-// known issue: Other defects
-// trigger: A component terminates whose hundreds of waiters have moved into one shard, each with dozens of earlier calls pending
-// effect: That shard's other calls [wait or are refused](journal/bugs/termination-after-moves.md), for up to 3 s on 80 machines.
-// avoid: Spawn the waiters in one shard, or pin them.
 #[test]
-#[should_panic(expected = "moved waiters multiply the items of a termination")]
-fn expected_failure_of_termination_whose_waiters_have_moved() {
-    let [unmoved_count, moved_count] = [3..4, 4..9].map(|homes| count_termination_items(homes, 40));
-    assert!(
-        moved_count <= 2 * unmoved_count,
-        "moved waiters multiply the items of a termination: {moved_count} against {unmoved_count}"
-    );
+fn termination_costs_the_shard_of_its_waiters_little_more_if_they_have_moved_there() {
+    for is_private in [true, false] {
+        let [unmoved, moved] = [3..4, 4..9].map(|homes| measure_termination(homes, 40, is_private));
+        assert!(
+            4 * moved.work_ns <= 5 * unmoved.work_ns
+                && 4 * moved.read_count <= 5 * unmoved.read_count,
+            "is_private={is_private} moved={moved:?} unmoved={unmoved:?}"
+        );
+    }
+}
+
+#[test]
+fn frames_of_a_private_proof_do_not_grow_with_the_watches_of_moved_waiters() {
+    let [few, many] = [2, 40].map(|contract_count| measure_termination(4..9, contract_count, true));
+    assert!(4 * many.frame_bytes <= 5 * few.frame_bytes, "few={few:?} many={many:?}");
 }
