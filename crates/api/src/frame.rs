@@ -150,6 +150,9 @@ pub fn estimate_response_size(response: &Response) -> usize {
         },
         Response::Backup(BackupResponse::Chunk(chunk)) => chunk.len(),
         Response::Backup(BackupResponse::Captured(capture)) => capture.summary.len(),
+        Response::Stream(result) if let Ok(page) = &**result => {
+            page.events.iter().map(|entry| size_of_val(entry) + entry.1.body.len()).sum()
+        }
         Response::Report(report) => REPORT_BYTES + measure_encoding(report),
         Response::Refused(error) => measure_encoding(error),
         _ => 0,

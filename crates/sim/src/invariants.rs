@@ -23,7 +23,7 @@ const PERMANENT_TABLES: [&str; 10] = [
     "restore",
 ];
 
-fn list_kernel_shards(cluster: &Cluster) -> Vec<ShardId> {
+pub fn list_kernel_shards(cluster: &Cluster) -> Vec<ShardId> {
     cluster.commit_log.lock().iter_shards().filter(|shard| *shard != ShardId::CONTROL).collect()
 }
 
@@ -88,6 +88,9 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
         "exit_collection" => *row_count > shard_count,
         "exit_queue" | "parked_exits" => *row_count > count,
         "exit_bits" => false,
+        // Events outlast their components. The audit has recounted their sizes.
+        "stream_partition" | "streams" => *row_count > shard_count,
+        "stream_epochs" | "stream_chunks" => false,
         // One for each target of a rollout, as in the control group.
         "rollout_exits" => false,
         // The home and the last host of each exit record.

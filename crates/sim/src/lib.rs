@@ -7,11 +7,12 @@
 //! | `scenario`, `faults` | What one seed does to that cluster. |
 //! | `program`, `workload` | Random components and clients. |
 //! | `backup`, `rollout` | An operator's protocols of several steps. |
-//! | `model`, `invariants` | What they must observe, and what must be stored. |
+//! | `model`, `invariants`, `consumer` | What they must observe, and what must be stored. |
 //! | `simulation`, `recovery`, `data_loss`, `operator` | The phases of a run. |
 
 mod backup;
 pub mod cluster;
+mod consumer;
 mod coverage;
 mod data_loss;
 mod faults;

@@ -48,6 +48,9 @@ struct Options {
     /// Move components between shards throughout each run.
     #[arg(long, conflicts_with = "isolation")]
     moves: bool,
+    /// Append each delivery to a stream, and consume that throughout each run.
+    #[arg(long, conflicts_with = "isolation")]
+    streams: bool,
     /// Run only the seeds that destroy the majority of a group, on a cluster in which some shards survive.
     #[arg(long, conflicts_with = "isolation")]
     partial_data_loss: bool,
@@ -148,6 +151,7 @@ fn main() -> ExitCode {
         uses_backup_token: arguments.backup_token,
         has_partial_data_loss: arguments.partial_data_loss,
         has_moves: arguments.moves,
+        has_streams: arguments.streams,
     };
     let Options { seeds, threads, max_failures, trace, isolation, scale, .. } = arguments;
     let thread_count = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);

@@ -44,6 +44,9 @@ impl Simulation {
         audit_reference_counts(cluster);
         self.workload.model.check_stored_messages(&list_stored_messages(cluster));
         self.check_components();
+        if self.workload.modules.recorder.borrow().has_streams {
+            self.check_stream();
+        }
         self.record_statistics();
         true
     }

@@ -13,6 +13,7 @@ use vatwork_types::{MonotonicTime, control::ControlRequest};
 use crate::{
     backup::run_backup,
     cluster::{Cluster, ClusterConfig},
+    consumer::run_consumer,
     coverage::{Coverage, EventCounter},
     faults::FaultInjector,
     invariants::{audit_reference_counts, find_replica_difference},
@@ -48,6 +49,8 @@ pub struct RunOptions {
     pub has_partial_data_loss: bool,
     /// Components move between shards throughout the run.
     pub has_moves: bool,
+    /// Each delivery appends an event, which a consumer reads.
+    pub has_streams: bool,
 }
 
 /// Runs the simulation that `seed` determines, and panics at the first violation.
@@ -88,6 +91,7 @@ fn run_clusters(seed: u64, options: RunOptions) -> RunReport {
     }
     let modules = Modules::new(random.random(), scenario.program.clone());
     modules.recorder.borrow_mut().has_moves = scenario.has_moves();
+    modules.recorder.borrow_mut().has_streams = options.has_streams;
     let mut first =
         Simulation::new(random.random(), scenario, modules.clone(), MonotonicTime::default());
     first.workload.upload_modules();
@@ -161,6 +165,9 @@ impl Simulation {
             self.advance_time(Duration::from_millis(30));
         }
         self.workload.set_automatic_placement(true);
+        if self.workload.modules.recorder.borrow().has_streams {
+            self.workload.spawn_task("consumer", run_consumer);
+        }
         for step in 0..scenario.step_count {
             let has_components =
                 !self.workload.is_restoring && !self.workload.model.components.is_empty();

@@ -116,6 +116,19 @@ fn seeds_with_moves_keep_every_guarantee() {
 }
 
 #[test]
+fn consumer_reads_each_committed_event_once_and_in_order() {
+    let options = RunOptions { has_streams: true, has_moves: true, ..RunOptions::default() };
+    let mut coverage = Coverage::default();
+    for seed in 0..100 {
+        println!("seed={seed}");
+        coverage.add_counts(&run_seed(seed, options).coverage);
+    }
+    for path in ["consumer: event", "consumer: rewound", "completed a move", "delivery: exit"] {
+        assert!(coverage.0.contains_key(path), "no seed reached path={path:?}");
+    }
+}
+
+#[test]
 fn backups_with_a_backup_token_complete_and_keep_every_guarantee() {
     let options = RunOptions { uses_backup_token: true, ..RunOptions::default() };
     let mut coverage = Coverage::default();

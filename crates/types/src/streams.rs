@@ -79,6 +79,7 @@ impl StreamRead {
 pub struct StreamEvent {
     pub component: ComponentId,
     pub incarnation: Incarnation,
+    #[serde(with = "BinaryModuleHash")]
     pub module: ModuleHash,
     pub trace: TraceId,
     /// The time of the delivery, as the component saw it.
@@ -88,6 +89,11 @@ pub struct StreamEvent {
     /// Well-formed CBOR without references.
     pub body: Bytes,
 }
+
+/// Half the size of the hash's own encoding, which is text.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ModuleHash")]
+struct BinaryModuleHash([u8; 32]);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamPage {

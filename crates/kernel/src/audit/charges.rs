@@ -59,7 +59,7 @@ fn compare_charges(shard: ShardId, reader: &dyn StateReader) -> Differences {
     visit_rows(reader, |_: PipelinedKey, message| subtract_charge(get_message_charge(&message)));
     visit_rows(reader, |_: HeldMessageKey, message| subtract_charge(get_message_charge(&message)));
     visit_rows(reader, |_: FlowItemKey, item| {
-        item.get_message().map(get_message_charge).into_iter().for_each(&mut subtract_charge);
+        find_item_charge(&item).into_iter().for_each(&mut subtract_charge);
     });
     visit_rows(reader, |DeadLetterKey(holder, _), letter| {
         subtract_charge(get_dead_letter_charge(Sender::new(shard, holder), &letter));

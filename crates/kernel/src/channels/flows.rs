@@ -17,7 +17,7 @@ use crate::{
     identity::{HolderId, Identity, Message, Resolver, Sender},
     lifecycle::rejections::RejectionPage,
     promises::get_outcome_bytes,
-    quota::{SPAWN_BYTES, get_message_charge, get_value_bytes},
+    quota::{SPAWN_BYTES, find_item_charge, get_value_bytes},
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         rows::push_index,
@@ -253,8 +253,8 @@ impl Kernel {
         let index = push_index(&mut queue.items);
         queue.byte_count += get_item_bytes(&item);
         let exceeds_credit = queue.byte_count > self.config.flow_credit_bytes;
-        if let Some(message) = item.get_message() {
-            self.add_charge(get_message_charge(message));
+        if let Some(charge) = find_item_charge(&item) {
+            self.add_charge(charge);
         }
         if exceeds_credit {
             self.record_long_flow(flow.to_key(), item.get_message());
@@ -358,8 +358,8 @@ impl Kernel {
         self.channels.backlogs.remove_item(flow);
         let (is_foreground, now) = (flow.is_foreground_item(head), self.now.monotonic);
         self.admission.flow_loads.remove_item(flow, is_foreground, remaining_count, now);
-        if let Some(message) = head.get_message() {
-            self.remove_charge(get_message_charge(message));
+        if let Some(charge) = find_item_charge(head) {
+            self.remove_charge(charge);
         }
     }
 

@@ -1,5 +1,5 @@
 //! Charges each component for the rows that it causes outside its own tables: its undelivered
-//! messages, and the outcomes and followers of the promises that it created.
+//! messages and events, and the outcomes and followers of the promises that it created.
 //!
 //! The shard that stores such rows keeps their exact total for each component. Only whole units of
 //! that total are added to the component's usage, through the channel if it is in another shard, so
@@ -50,6 +50,16 @@ pub fn get_value_bytes<N: BodySlot>(value: &Value<N>) -> u64 {
 pub fn get_message_charge(message: &Message) -> Charge {
     let header_bytes = 2 * ROW_BYTES + message.method.len() as u64;
     (message.sender, header_bytes + get_value_bytes(&message.arguments))
+}
+
+/// The charge for an item while it is in a flow queue.
+pub fn find_item_charge(item: &Item) -> Option<Charge> {
+    match item {
+        Item::StreamEvent(_, event) => {
+            Some((Sender::from_component(event.component), 2 * ROW_BYTES + event.body.len() as u64))
+        }
+        _ => item.get_message().map(get_message_charge),
+    }
 }
 
 /// `owner` keeps the letter. The watcher of a notification is still part of its state.

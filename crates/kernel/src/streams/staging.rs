@@ -63,6 +63,10 @@ impl StagedEvents {
         Ok(())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.events.is_empty()
+    }
+
     pub fn iter_body_sizes(&self) -> impl Iterator<Item = u64> {
         self.events.iter().map(|(_, event)| event.value.body.len() as u64)
     }

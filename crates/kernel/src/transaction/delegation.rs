@@ -68,7 +68,7 @@ impl Transaction {
             }
             _ => false,
         };
-        has_write || changes.exit_reason.is_some() || !only_delegates
+        has_write || !changes.events.is_empty() || changes.exit_reason.is_some() || !only_delegates
     }
 }
 

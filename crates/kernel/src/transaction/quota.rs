@@ -99,7 +99,7 @@ impl Scope<'_> {
                 Effect::CancelTimer(_) | Effect::Log(..) => 0,
             };
         }
-        // No usage includes events, but they must not fill the disks either.
+        // Only the events in a flow queue are charged, but no event may fill the disks.
         bytes + changes.events.iter_body_sizes().sum::<u64>()
     }
 

@@ -38,6 +38,7 @@ mod sessions;
 mod spawn_trees;
 mod storage_quota;
 mod storms;
+mod streams;
 mod support;
 mod termination;
 mod timers;

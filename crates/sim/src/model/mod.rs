@@ -113,6 +113,8 @@ pub struct Model {
     pub quota_bytes: Option<u64>,
     /// The steps of the deliveries that have run to their end, committed or not.
     pub finished_steps: FxHashSet<u32>,
+    /// The executions that have appended an event, in the order of each component.
+    pub appended_events: BTreeMap<Actor, Vec<u32>>,
     module_hashes: Vec<ModuleHash>,
     /// Each input, with the result of [`Self::apply_input`]. Only a run with a backup needs them.
     history: Option<Vec<(Input, Option<PromiseId>)>>,

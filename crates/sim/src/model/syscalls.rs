@@ -4,6 +4,7 @@ use std::convert::Infallible;
 
 use vatwork_abi::{LocalName, Outcome, ReplyMode, Resolution, Syscall, SyscallResult, Value};
 use vatwork_checker::Actor;
+use vatwork_native_engine::from_value;
 
 use super::{
     Identity, Model, PromiseId, Watcher,
@@ -97,6 +98,10 @@ impl Model {
                     self.is_proof_of(component, proof, object),
                     "G6: wrong CheckProof result"
                 );
+            }
+            (Syscall::AppendEvent { event, .. }, SyscallResult::Done) => {
+                let (_, execution_id): (Actor, u32) = from_value(&event.value);
+                self.appended_events.entry(component).or_default().push(execution_id);
             }
             (Syscall::Exit { .. }, SyscallResult::Done) => {
                 self.coverage.add_count("delivery: exit", 1);

@@ -8,9 +8,10 @@ use vatwork_abi::{
     ReplyMode, Syscall, SyscallResult, Value,
 };
 use vatwork_checker::{Actor, Name, Version};
-use vatwork_native_engine::{Guest, GuestResult, Interrupt};
+use vatwork_native_engine::{Guest, GuestResult, Interrupt, to_record};
 
 use super::{Execution, FailureMode, Modules, STEP, Step, Task, modules::ModuleVersion};
+use crate::consumer::STREAM;
 
 /// The root record's first slots are one durable and one transient collection.
 const ROOT_COLLECTION_COUNT: usize = 2;
@@ -49,6 +50,10 @@ pub(super) fn run_guest(
     let mut program =
         Program { modules, guest, random, names, reasons, depth, version, state, syscalls };
     program.load_root(&event)?;
+    if modules.recorder.borrow().has_streams {
+        let event = to_record((program.state.component, program.guest.execution_id));
+        program.run_syscall(Syscall::AppendEvent { stream: STREAM.into(), event })?;
+    }
     match program.handle_event(&event)? {
         Completion::Return(result) => program.finish_execution(event, result),
         failure => Ok(failure),

@@ -39,6 +39,8 @@ pub struct Recorder {
     pub are_faults_stopped: bool,
     /// A move writes the markers in its component's log again.
     pub has_moves: bool,
+    /// Each execution appends an event.
+    pub has_streams: bool,
     /// Uses of forged names, which are never part of a committed delivery.
     pub forgeries: Vec<vatwork_checker::Event>,
     /// The step of each execution that the model has yet to be told of.

@@ -25,6 +25,7 @@ pub use self::{operations::OPERATION_COUNT, takeover::run_takeovers, tasks::Task
 use crate::{
     backup::{Archive, run_restore},
     cluster::{Cluster, OPERATOR},
+    consumer::Consumer,
     model::{Identity, Input, Model, PromiseId},
     program::Modules,
     scenario::Scenario,
@@ -101,6 +102,7 @@ pub struct Workload {
     pub has_lost_commits: bool,
     /// The completed backup, from which the run continues on another cluster.
     pub archive: Option<Archive>,
+    pub consumer: Consumer,
     tasks: Tasks,
     sessions: BTreeMap<Actor, Session>,
     pending_requests: BTreeMap<u64, PendingRequest>,
@@ -120,6 +122,7 @@ impl Workload {
             is_restoring: false,
             has_lost_commits: false,
             archive: None,
+            consumer: Consumer::default(),
             tasks: Tasks::default(),
             sessions: BTreeMap::new(),
             pending_requests: BTreeMap::new(),
@@ -145,6 +148,8 @@ impl Workload {
             .coverage
             .add_count("backup: holds a delivery that is due", has_pending_work.into());
         self.component_ids = original.component_ids.clone();
+        self.consumer = std::mem::take(&mut original.consumer);
+        self.consumer.allow_rewinds();
         self.component_ids.retain(|actor, _| self.model.components.contains_key(actor));
         (self.last_id, self.is_restoring) = (original.last_id, true);
         let old_sessions = original.sessions.values().filter_map(|session| session.id).collect();

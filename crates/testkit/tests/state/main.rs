@@ -7,3 +7,4 @@ mod history;
 mod must_complete;
 mod scenarios;
 mod slow_starts;
+mod streams;

@@ -1,10 +1,13 @@
-//! Forced recovery from a stale replica, and the replacement of shards.
+//! Restores, forced recovery from a stale replica, and the replacement of shards.
 
 use std::{collections::BTreeSet, rc::Rc};
 
 use vatwork_kernel::{AuditScratch, ReplacementPlan, ShardLoader, plan_replacements};
 use vatwork_types::{
-    ShardId, backup::RestoreStep, state::StateReader, state_machine::LeaderStateMachine,
+    ShardId,
+    backup::RestoreStep,
+    state::{StateReader, Write, WriteSet},
+    state_machine::LeaderStateMachine,
 };
 
 use super::*;
@@ -14,6 +17,16 @@ impl Cluster {
         let state = ShardState::default();
         state.rows.replace(self.shards[&shard].state.rows.borrow().clone());
         Rc::new(state)
+    }
+
+    /// Loads `backup` into an empty replica of `shard`, and starts a leader on it.
+    pub fn restore_shard(&mut self, shard: u32, backup: &ShardState, generation: u32) {
+        let mut chunk = WriteSet::default();
+        backup.rows.borrow().iter().for_each(|(key, value)| chunk.push(Write::Put { key, value }));
+        let load = RestoreStep::Load { chunk_index: 0, chunk: chunk.into_bytes() };
+        self.get_shard(shard).state = Rc::default();
+        let steps = vec![RestoreStep::Begin { generation }, load, RestoreStep::Finish];
+        self.load_replacement(shard, steps);
     }
 
     /// Continues `shard` from a replica that has `state`. The frames of the old replicas are lost.

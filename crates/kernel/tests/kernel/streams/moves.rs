@@ -1,0 +1,95 @@
+//! The events of a component that has left its home, which is shard 2.
+
+use std::time::Duration;
+
+use vatwork_abi::services::*;
+use vatwork_kernel::KernelConfig;
+use vatwork_types::session::Command;
+
+use super::*;
+
+#[test]
+fn events_keep_their_order_while_moves_wait_for_an_unreachable_home() {
+    let config = KernelConfig { flow_credit_bytes: 20_000, ..KernelConfig::default() };
+    let mut client = Client::with_config(4, config);
+    let Spawned { root, admin } = spawn_producer(&mut client, 2);
+    let numbers = Vec::from_iter(0..400);
+    let mut host = 2;
+    for (numbers, destination) in numbers.chunks(80).zip([3, 4, 2, 4, 3]) {
+        client.broken_links.insert((host, 2));
+        // The events then fill the channel's window, and its flow queue.
+        append_trades(&mut client, root, numbers);
+        let request_id = client.submit_move(admin, destination, 5000);
+        client.run_for(Duration::from_millis(100));
+        client.restart_leader(2);
+        client.broken_links.clear();
+        if client.wait_for_move(request_id).is_err() {
+            client.run_until_idle();
+            client.move_component(admin, destination).unwrap();
+        }
+        host = destination;
+    }
+    client.run_until_idle();
+    assert_eq!(read_trades(&mut client, 2).0, numbers);
+    assert_eq!([3, 4].map(|shard| read_trades(&mut client, shard).0.len()), [0, 0]);
+    client.audit_state();
+}
+
+#[test]
+fn termination_proof_follows_the_last_event() {
+    let mut client = Client::new(3);
+    let Spawned { root, admin } = spawn_producer(&mut client, 2);
+    client.move_component(admin, 3).unwrap();
+    let monitor = client.submit_command(Command::Monitor { object: root.0 });
+    let numbers = Vec::from_iter(0..5000);
+    client.submit_command(create_call(root, "append", (TRADES, &numbers, 500)));
+    client.submit_command(create_call(root, "append", (TRADES, [5000], 0)));
+    client.run_until(|cluster| cluster.get_statistics(3).message_count > 0);
+    client.submit_command(create_call(admin, TERMINATE, TerminateArguments { reason: "".into() }));
+    client.wait_for_response(monitor);
+    assert!(client.get_statistics(2).stream_event_count > 5000);
+}
+
+/// Requests 1,000 events of 10 kB while the home is unreachable for 20 s. Returns how many had committed by then, and
+/// how many reach the home in the end.
+fn append_during_outage(config: KernelConfig) -> (usize, usize) {
+    let mut client = Client::with_config(3, config);
+    let [producer, bystander] = [2, 3].map(|shard| spawn_producer(&mut client, shard));
+    client.move_component(producer.admin, 3).unwrap();
+    client.run_until_idle();
+    client.broken_links.extend([(3, 2), (2, 3)]);
+    let request_ids = Vec::from_iter((0..1000).map(|number| {
+        client.submit_command(create_call(producer.root, "append", (TRADES, [number], 10_000)))
+    }));
+    let list_committed_numbers = |client: &Client| -> Vec<u64> {
+        let is_fulfilled =
+            |id| matches!(client.find_final_response(id), Some(Response::Settled(Ok(_))));
+        Vec::from_iter((0..1000).filter(|number| is_fulfilled(request_ids[*number as usize])))
+    };
+    client.run_for(Duration::from_secs(20));
+    let early_count = list_committed_numbers(&client).len();
+    append_trades(&mut client, bystander.root, &[1]);
+    client.audit_state();
+
+    client.broken_links.clear();
+    client.run_until_idle();
+    let numbers = list_committed_numbers(&client);
+    assert_eq!(read_trades(&mut client, 2).0, numbers);
+    assert_eq!(client.inspect_owner(producer.root).storage.queued_bytes, 0);
+    client.audit_state();
+    println!("early_count={early_count} final_count={}", numbers.len());
+    (early_count, numbers.len())
+}
+
+/// The overdraft lets a backlog grow with the root of the time.
+#[test]
+fn credit_slows_a_component_whose_home_is_unreachable() {
+    let (early_count, final_count) = append_during_outage(KernelConfig::default());
+    assert!((100..800).contains(&early_count) && final_count == 1000);
+}
+
+#[test]
+fn quota_bounds_the_events_that_wait_for_an_unreachable_home() {
+    let config = KernelConfig { storage_quota_bytes: 2 << 20, ..KernelConfig::default() };
+    assert!((200..300).contains(&append_during_outage(config).0));
+}
