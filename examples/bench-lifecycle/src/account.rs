@@ -6,6 +6,7 @@ use crate::{
     MODULE_VERSION,
     contract::ContractRef,
     evidence::{LatencyHistogram, LegDigest, NameLog, ProofLog},
+    stream::{SettledTrade, append_trade},
 };
 
 /// One trade of this many has its proofs' latency recorded, which costs an additional row write.
@@ -60,6 +61,8 @@ pub struct TradeDecision {
     /// The deadline, if that has caused the decision.
     pub due_us: u64,
     pub time_us: u64,
+    /// Copied from the terms. If present, the buyer of a settled trade appends an event.
+    pub parties: Option<(u32, u32)>,
 }
 
 /// A leg whose contract's proof has yet to arrive.
@@ -81,6 +84,8 @@ pub struct Account {
     names: NameLog,
     proof_latencies: LatencyHistogram,
     timer_latenesses: LatencyHistogram,
+    index: u32,
+    event_count: u64,
 }
 
 #[data]
@@ -95,6 +100,8 @@ pub struct AccountReport {
     /// Pairs of a latency in microseconds and a count.
     pub proof_latencies: Vec<(u64, u64)>,
     pub timer_latenesses: Vec<(u64, u64)>,
+    pub index: u32,
+    pub event_count: u64,
     pub incarnation: Incarnation,
     pub module_version: u32,
 }
@@ -102,8 +109,8 @@ pub struct AccountReport {
 #[object]
 impl Account {
     #[init]
-    fn new(deposit: Funds) -> Self {
-        Self { available: deposit, ..Self::default() }
+    fn new(deposit: Funds, index: u32) -> Self {
+        Self { available: deposit, index, ..Self::default() }
     }
 
     pub fn lock_leg(&mut self, leg: Leg, contract: ContractRef) {
@@ -117,13 +124,18 @@ impl Account {
     }
 
     pub fn finish_leg(&mut self, trade_id: u64, decision: TradeDecision) {
-        let TradeDecision { is_settled, due_us, time_us } = decision;
+        let TradeDecision { is_settled, due_us, time_us, parties } = decision;
         let Some(OpenLeg { leg, decision_time_us: None }) = self.open_legs.get(&trade_id) else {
             self.invalid_message_count += 1;
             return;
         };
         self.release_leg(leg, is_settled);
         self.open_legs.insert(&trade_id, OpenLeg { leg, decision_time_us: Some(time_us) });
+        if let Some((buyer, seller)) = parties.filter(|_| is_settled && leg.is_buyer) {
+            self.event_count += 1;
+            let Leg { cash, shares, .. } = leg;
+            append_trade(&SettledTrade { sequence: self.event_count, buyer, seller, cash, shares });
+        }
         if !is_settled && leg.is_buyer {
             self.timer_latenesses.record_latency(time_us.saturating_sub(due_us));
         }
@@ -164,6 +176,8 @@ impl Account {
             names: self.names,
             proof_latencies: self.proof_latencies.list_buckets(),
             timer_latenesses: self.timer_latenesses.list_buckets(),
+            index: self.index,
+            event_count: self.event_count,
             incarnation: get_incarnation(),
             module_version: MODULE_VERSION,
         }

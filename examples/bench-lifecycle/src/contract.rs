@@ -17,6 +17,8 @@ pub struct Terms {
     /// An unconfirmed trade keeps both legs locked until its deadline.
     pub is_confirmed: bool,
     pub memo: String,
+    /// With `--stream`, the indexes of the buyer and the seller.
+    pub parties: Option<(u32, u32)>,
 }
 
 impl Terms {
@@ -71,7 +73,7 @@ impl Contract {
 
     /// One delivery is one transaction, so both messages, the result and the exit commit together.
     fn decide_trade(&mut self, is_settled: bool, due_us: u64) {
-        let decision = TradeDecision { is_settled, due_us, time_us: get_unix_time_us() };
+        let decision = TradeDecision { is_settled, due_us, time_us: get_unix_time_us(), parties: self.terms.parties };
         for account in [self.buyer, self.seller] {
             account.finish_leg(self.terms.trade_id, decision).send();
         }

@@ -11,6 +11,7 @@ use crate::{
     audit::{AuditLog, AuditLogRef},
     escrow::{EscrowRef, Leg, LegId, Parties},
     funds::Asset,
+    ledger::{LEDGER, LedgerEvent},
     registry::RegistryRef,
     subscription::Subscribers,
 };
@@ -97,13 +98,13 @@ impl Contract {
     pub fn settle_trade(&mut self, trade: Trade) -> Result<Reply<()>> {
         let (payment, delivery) = trade.to_legs().ok_or("quantity * price overflows u64")?;
         let Trade { buyer, seller, quantity, price, .. } = trade;
-        let (payment_id, buyer, payment_lock) = self.lock_leg(buyer, payment);
-        let (delivery_id, seller, delivery_lock) = self.lock_leg(seller, delivery);
+        let (payment_id, buyer_escrow, payment_lock) = self.lock_leg(buyer, payment);
+        let (delivery_id, seller_escrow, delivery_lock) = self.lock_leg(seller, delivery);
 
         // The resolver is durable, so an upgrade of this contract does not reject the call.
         let (reply, resolver) = defer_result();
-        let pending = PendingTrade { payment_id, delivery_id, quantity, price };
-        join((buyer, payment_lock, seller, delivery_lock))
+        let pending = PendingTrade { payment_id, delivery_id, buyer, seller, quantity, price };
+        join((buyer_escrow, payment_lock, seller_escrow, delivery_lock))
             .watch(Self::handlers().decide_trade(pending, resolver.into_durable()));
         Ok(reply)
     }
@@ -124,7 +125,7 @@ impl Contract {
         let seller = seller.and_then(|escrow| delivery_lock.map(|()| escrow));
         let (transfers, refusal) = match (buyer, seller) {
             (Ok(buyer), Ok(seller)) => {
-                self.record_price(trade.quantity, trade.price);
+                self.record_trade(trade.buyer, trade.seller, trade.quantity, trade.price);
                 let payment = buyer.commit_leg(trade.payment_id, seller).call();
                 let delivery = seller.commit_leg(trade.delivery_id, buyer).call();
                 (vec![payment, delivery], None)
@@ -184,7 +185,7 @@ impl Contract {
     fn make_decision(&mut self, trade: Trade, decision: Decision<Parties>, locks: LockOutcomes) {
         let (Ok(buyer), Ok(()), Ok(seller), Ok(())) = locks else { return decision.abort() };
         if decision.commit(Parties::from([(trade.buyer, buyer), (trade.seller, seller)])).is_ok() {
-            self.record_price(trade.quantity, trade.price);
+            self.record_trade(trade.buyer, trade.seller, trade.quantity, trade.price);
         }
     }
 
@@ -193,8 +194,8 @@ impl Contract {
         resolver.resolve(matches!(verdict, Verdict::Committed(_)));
     }
 
-    #[cfg_attr(not(feature = "v2"), expect(unused_variables))]
-    fn record_price(&mut self, quantity: u64, price: Price) {
+    fn record_trade(&mut self, buyer: MemberId, seller: MemberId, quantity: u64, price: Price) {
+        LEDGER.append(&LedgerEvent::Trade { buyer, seller, quantity, price });
         self.last_price = Some(price);
         #[cfg(feature = "v2")]
         {
@@ -243,6 +244,8 @@ impl Contract {
 struct PendingTrade {
     payment_id: LegId,
     delivery_id: LegId,
+    buyer: MemberId,
+    seller: MemberId,
     quantity: u64,
     price: Price,
 }

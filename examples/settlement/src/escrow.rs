@@ -17,6 +17,7 @@ use crate::{
     contract::{ContractRef, Price},
     exit_notifier::ExitNotifierRef,
     funds::{Asset, Funds},
+    ledger::{LEDGER, LedgerEvent},
     permit::{PermitStore, PermitStoreRef},
     subscription::{RetryPolicy, Subscription},
 };
@@ -43,6 +44,7 @@ pub struct Escrow {
 /// The arguments of [`Escrow`]'s first `start`.
 #[data]
 pub struct EscrowArguments {
+    pub account: MemberId,
     pub deposit: Funds,
     pub exit_notifier: ExitNotifierRef,
     pub retry_policy: RetryPolicy,
@@ -89,7 +91,8 @@ pub enum EscrowError {
 #[object]
 impl Escrow {
     #[init]
-    fn new(deposit: Funds, exit_notifier: ExitNotifierRef, retry_policy: RetryPolicy) -> Self {
+    fn new(account: MemberId, deposit: Funds, exit_notifier: ExitNotifierRef, retry_policy: RetryPolicy) -> Self {
+        LEDGER.append(&LedgerEvent::Deposit { account, funds: deposit });
         Self {
             available: deposit,
             locked: Funds::default(),
@@ -170,16 +173,27 @@ impl Escrow {
         if !self.approved_contracts.contains(&contract_id) {
             return Err(EscrowError::ContractNotApproved { contract_id });
         }
-        let (asset, amount, available) = (leg.asset, leg.amount, self.available[leg.asset]);
-        if amount > available {
-            return Err(EscrowError::InsufficientFunds { asset, amount, available });
-        }
+        let Leg { asset, amount, .. } = leg;
+        self.debit_funds(asset, amount)?;
         #[cfg(feature = "v2")]
         if let Some(max_leg_amount) = self.max_leg_amount.filter(|limit| amount > *limit) {
             return Err(EscrowError::LegTooLarge { amount, max_leg_amount });
         }
-        self.available[asset] -= amount;
         self.locked[asset] += amount;
+        Ok(())
+    }
+
+    fn debit_funds(&mut self, asset: Asset, amount: u64) -> Result<(), EscrowError> {
+        let available = self.available[asset];
+        self.available[asset] = (available.checked_sub(amount))
+            .ok_or(EscrowError::InsufficientFunds { asset, amount, available })?;
+        Ok(())
+    }
+
+    /// Orders a payment outside the cluster. The debit and its event are one transaction.
+    pub fn pay_out(&mut self, account: MemberId, amount: u64, payee: String) -> Result<(), EscrowError> {
+        self.debit_funds(Asset::Cash, amount)?;
+        LEDGER.append(&LedgerEvent::Payment { account, amount, payee });
         Ok(())
     }
 

@@ -134,8 +134,18 @@ impl Hub {
         let Self { issued_funds, exit_notifier, retry_policy, .. } = *self;
         let overflow = HubError::IssuedFundsOverflow { issued_funds, deposit };
         self.issued_funds = issued_funds.checked_add(deposit).ok_or(overflow)?;
-        let arguments = EscrowArguments { deposit, exit_notifier, retry_policy };
-        Ok(self.spawn_member(Role::Escrow, module, Some(registry), |_| arguments))
+        Ok(self.spawn_member(Role::Escrow, module, Some(registry), |account| EscrowArguments {
+            account,
+            deposit,
+            exit_notifier,
+            retry_policy,
+        }))
+    }
+
+    /// Debits `amount` of cash from `account`. The ledger's consumer then has a bank pay it to `payee`.
+    pub fn pay_out(&self, account: MemberId, amount: u64, payee: String) -> Result<Reply<()>, HubError> {
+        let escrow: EscrowRef = self.find_member_in_role(account, Role::Escrow)?.root.cast();
+        Ok(escrow.pay_out(account, amount, payee).erase_error().tail_call())
     }
 
     /// Lists `account` in the registry of a second market.

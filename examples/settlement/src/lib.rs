@@ -11,6 +11,7 @@ pub mod escrow;
 pub mod exit_notifier;
 pub mod funds;
 pub mod hub;
+pub mod ledger;
 pub mod permit;
 pub mod registry;
 pub mod subscription;

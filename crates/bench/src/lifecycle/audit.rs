@@ -30,7 +30,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub async fn audit_run(
     context: &Context,
     deployment: &Deployment,
-    Controller { operator, mut upgrade_times, .. }: Controller,
+    Controller { operator, mut upgrade_times, consumer, .. }: Controller,
     timeline: &Timeline,
 ) -> Result<Figures> {
     let Deployment { components, options, shape } = deployment;
@@ -64,6 +64,11 @@ pub async fn audit_run(
         ("account_upgrade_count", json!(upgrade_times.accounts_us.len())),
     ]);
     figures.extend(serde_json::from_value::<Figures>(json!(shape))?);
+    if let Some(consumer) = consumer {
+        let ledger = consumer.finish().await?;
+        ledger.compare_accounts(&accounts).for_each(|event| context.recorder.record(event));
+        figures.extend(ledger.compute_figures());
+    }
     for (name, samples_us) in [
         ("proof_latency", &mut expand_histograms(&accounts, |report| &report.proof_latencies)),
         ("timer_lateness", &mut expand_histograms(&accounts, |report| &report.timer_latenesses)),

@@ -10,7 +10,7 @@ use vatwork_checker::{Actor, Event, Version};
 use vatwork_client::{NoArguments, Operator, Placement, Reference, SpawnOptions};
 use vatwork_types::{ComponentId, session::Capability};
 
-use super::{LifecycleOptions, Shape, upgrades::UpgradeTimes};
+use super::{LifecycleOptions, Shape, consumer::Consumer, upgrades::UpgradeTimes};
 use crate::{
     HubPlacement, Interface,
     workload::{Context, map_concurrently},
@@ -43,6 +43,7 @@ pub struct Controller {
     pub(super) account_modules: [ModuleHash; 2],
     pub(super) hub_modules: [ModuleHash; 2],
     pub(super) upgrade_times: UpgradeTimes,
+    pub(super) consumer: Option<Consumer>,
 }
 
 #[derive(Serialize)]
@@ -105,12 +106,12 @@ pub async fn deploy_components(
     })
     .await?;
 
-    let arguments = json!({"deposit": DEPOSIT});
     let mut components = Vec::new();
     for first_index in (0..account_count).step_by(BATCH_SIZE as usize) {
         let indexes = first_index..account_count.min(first_index + BATCH_SIZE);
         let accounts = map_concurrently(indexes, async |index| {
             let options = get_spawn_options("account", Placement::Any, index);
+            let arguments = json!({"deposit": DEPOSIT, "index": index});
             Ok(operator.spawn(account_v1, &arguments, options).await?)
         })
         .await?;
@@ -133,6 +134,10 @@ pub async fn deploy_components(
         let options = UpgradeOptions { dry_run: true, ..UpgradeOptions::default() };
         operator.upgrade(component, Some(module), &NoArguments {}, options).await?;
     }
+    let consumer = match options.has_stream {
+        true => Some(Consumer::start(context, components.clone()).await?),
+        false => None,
+    };
     components.extend(hubs.iter().map(|hub| hub.component));
 
     for component in 0..components.len() as Actor {
@@ -144,6 +149,7 @@ pub async fn deploy_components(
         account_modules: [account_v1, account_v2],
         hub_modules: [hub_v1, hub_v2],
         upgrade_times: UpgradeTimes::default(),
+        consumer,
     };
     Ok((Deployment { components, options, shape }, controller))
 }

@@ -4,8 +4,10 @@
 //! A component's number in the history is its index in [`Deployment::components`].
 
 mod audit;
+mod consumer;
 mod deployment;
 mod shape;
+mod stream_reader;
 #[cfg(test)]
 mod tests;
 mod traffic;
@@ -56,6 +58,10 @@ pub struct LifecycleOptions {
     #[arg(long, value_name = "SECONDS", default_value = "2")]
     #[arg(value_parser = |text: &str| parse_seconds(text, 0.0))]
     pub upgrade_interval: Duration,
+    /// Append an event for each settled trade, and check a consumer's ledger against the accounts
+    // Off by default, so that the figures compare with those of release 0.3, which has no streams.
+    #[arg(long = "stream")]
+    pub has_stream: bool,
 }
 
 pub struct Lifecycle {

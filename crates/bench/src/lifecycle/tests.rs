@@ -6,12 +6,13 @@ use bench_lifecycle::{
     account::{self, AccountRef, TradeDecision},
     contract::Terms,
     hub::HubRef,
+    stream::{STREAM_NAME, SettledTrade},
 };
 use vatwork_checker::{Checker, Event, Guarantee, Guarantee::*, Status, Version};
 use vatwork_sdk::prelude::{ModuleHash, Reference, SpawnerRef, data};
 use vatwork_testkit::TestCluster;
 
-use super::{audit::list_final_events, deployment::DEPOSIT, traffic::ExpectedChange};
+use super::{audit::list_final_events, consumer::Ledger, deployment::DEPOSIT, traffic::ExpectedChange};
 
 const DEADLINE: Duration = Duration::from_secs(2);
 
@@ -24,6 +25,7 @@ struct HubArguments {
 #[data]
 struct AccountArguments {
     deposit: account::Funds,
+    index: u32,
 }
 
 struct Exchange {
@@ -36,11 +38,11 @@ struct Exchange {
 
 fn create_terms(trade_id: u64, is_confirmed: bool) -> Terms {
     let (timeout_ms, memo) = (DEADLINE.as_millis() as u64, String::new());
-    Terms { trade_id, cash: 700, shares: 7, timeout_ms, is_confirmed, memo }
+    Terms { trade_id, cash: 700, shares: 7, timeout_ms, is_confirmed, memo, parties: Some((0, 1)) }
 }
 
 fn create_decision(is_settled: bool) -> TradeDecision {
-    TradeDecision { is_settled, due_us: 0, time_us: 0 }
+    TradeDecision { is_settled, due_us: 0, time_us: 0, parties: None }
 }
 
 impl Exchange {
@@ -50,8 +52,9 @@ impl Exchange {
         let contract_module = cluster.upload_module("bench_lifecycle_contract_v1");
         let arguments = HubArguments { spawner: cluster.get_spawner(), contract_module };
         let hub: HubRef = cluster.spawn("bench_lifecycle_hub_v1", &arguments);
-        let arguments = AccountArguments { deposit: DEPOSIT };
-        let accounts = [(); 2].map(|()| cluster.spawn("bench_lifecycle_account_v1", &arguments));
+        let accounts = [0, 1].map(|index| {
+            cluster.spawn("bench_lifecycle_account_v1", &AccountArguments { deposit: DEPOSIT, index })
+        });
         cluster.call(hub.register_accounts(0, accounts.into())).unwrap();
         let mut exchange = Self { cluster, hub, accounts, expected_changes: Default::default() };
         exchange.run_trade(create_terms(1, true), |_| {});
@@ -107,6 +110,23 @@ fn correct_trades_pass_and_leave_no_state() {
 }
 
 #[test]
+fn ledger_agrees_only_if_it_gets_each_settled_trade_once_and_in_order() {
+    let mut exchange = Exchange::new();
+    exchange.run_trade(create_terms(3, true), |_| {});
+    let Exchange { mut cluster, accounts, .. } = exchange;
+    let reports = accounts.map(|account| cluster.call(account.get_report()).unwrap());
+    let trades = cluster.read_events::<SettledTrade>(STREAM_NAME);
+    assert_eq!(trades.len(), 2);
+    for indexes in [&[0, 1][..], &[0], &[1, 0], &[0, 0], &[0, 1, 1]] {
+        let mut ledger = Ledger::new(2);
+        indexes.iter().for_each(|&index| ledger.apply_trade(trades[index]));
+        let mut events = ledger.compare_accounts(&reports);
+        let is_reported = events.any(|event| matches!(event, Event::WrongAnswer { .. }));
+        assert_eq!(is_reported, indexes != [0, 1], "indexes={indexes:?}");
+    }
+}
+
+#[test]
 fn legs_that_disagree_are_reported() {
     let mut exchange = Exchange::new();
     exchange.run_trade(create_terms(3, false), |Exchange { cluster, accounts, .. }| {
@@ -144,7 +164,7 @@ fn contract_that_has_not_exited_is_reported() {
 fn proof_before_the_last_message_is_reported() {
     let mut exchange = Exchange::new();
     let Exchange { cluster, accounts, .. } = &mut exchange;
-    let arguments = AccountArguments { deposit: DEPOSIT };
+    let arguments = AccountArguments { deposit: DEPOSIT, index: 2 };
     let contract: AccountRef = cluster.spawn("bench_lifecycle_account_v1", &arguments);
     let leg = create_terms(3, true).to_legs()[0];
     cluster.call(accounts[0].lock_leg(leg, contract.cast())).unwrap();

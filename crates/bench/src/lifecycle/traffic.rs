@@ -61,6 +61,7 @@ impl ExpectedChange {
 pub struct TradeWorker {
     context: Rc<Context>,
     deadline: Duration,
+    has_stream: bool,
     shape: Shape,
     accounts: AccountSampler,
     partition: Partition,
@@ -98,6 +99,7 @@ impl TradeWorker {
         Ok(Self {
             context,
             deadline: Duration::from_millis(options.deadline.as_millis() as u64),
+            has_stream: options.has_stream,
             shape,
             accounts,
             partition,
@@ -106,7 +108,7 @@ impl TradeWorker {
         })
     }
 
-    fn draw_terms(&self, random: &mut Random) -> Terms {
+    fn draw_terms(&self, parties: (Actor, Actor), random: &mut Random) -> Terms {
         let shares = random.random_range(1..=100);
         let memo_bytes = random.random_range(0..=2 * self.shape.mean_payload_bytes);
         Terms {
@@ -116,6 +118,7 @@ impl TradeWorker {
             timeout_ms: self.deadline.as_millis() as u64,
             is_confirmed: !random.random_bool(UNCONFIRMED_FRACTION),
             memo: create_sized_payload(random, memo_bytes),
+            parties: self.has_stream.then_some(parties),
         }
     }
 }
@@ -133,7 +136,7 @@ impl Worker for TradeWorker {
             }
         };
         let seller = self.accounts.sample_seller(buyer, random);
-        let terms = self.draw_terms(random);
+        let terms = self.draw_terms((buyer, seller), random);
         let (legs, Terms { trade_id, is_confirmed, .. }) = (terms.to_legs(), &terms);
         let (trade_id, is_confirmed) = (*trade_id, *is_confirmed);
         let root = roots.choose(random).expect("sessions_per_hub is at least 1").0.clone();

@@ -46,7 +46,7 @@ pub async fn upgrade_repeatedly(
         context.clock.sleep_until(round_us).await;
         let accounts = (0..ACCOUNTS_PER_ROUND).map(|_| sampler.sample_account(&mut random));
         let actors = BTreeSet::from_iter(accounts.chain([hub]));
-        let Controller { operator, account_modules, hub_modules, upgrade_times } = controller;
+        let Controller { operator, account_modules, hub_modules, upgrade_times, .. } = controller;
         let operator = &*operator;
         let upgrades = map_concurrently(actors, |actor| {
             let upgrade_count = upgrade_counts.entry(actor).or_default();

@@ -275,6 +275,19 @@ fn lifecycle_checks_each_trade_through_upgrades_and_the_loss_of_a_shard() {
     assert_eq!(report["disruptions"].as_array().unwrap().len(), 2);
 }
 
+#[test]
+fn lifecycle_checks_its_stream_through_upgrades_and_crashes() {
+    let directory = tempdir().unwrap();
+    let arguments = format!(
+        "bench lifecycle {SMALL_RUN} --stream --rate 100 --hubs 2 --deadline 1 --upgrade-interval 1 \
+         --allow-missed-deadlines --faults kill --fault-delay 0.5 --fault-duration 1 --fault-interval 0.5"
+    );
+    let report = expect_success(run_command(directory.path(), &arguments));
+    let report: Value = serde_json::from_str(&report).unwrap();
+    assert_eq!(report["violation_count"], 0, "{report}");
+    assert!(report["stream_event_count"].as_u64().unwrap() > 0, "{report}");
+}
+
 /// No trade passes seven commits in a millisecond.
 #[test]
 fn lifecycle_fails_if_an_ordinary_trade_misses_its_deadline() {

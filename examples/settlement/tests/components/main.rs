@@ -2,6 +2,7 @@
 
 mod deadlines;
 mod exchange;
+mod ledger;
 mod terminations;
 mod trades;
 mod traps;

@@ -1,0 +1,77 @@
+"""Keeps a ledger of the settlement example in SQLite, and pays its payments through a mock bank.
+
+Usage: python ledger.py LEDGER_FILE BANK_FILE
+"""
+
+import sqlite3
+import sys
+
+from vatwork import Client, StreamEvent
+
+
+class MockBank:
+    """Like a real bank's API, it executes each idempotency key once."""
+
+    def __init__(self, path: str) -> None:
+        self.database = sqlite3.connect(path, isolation_level=None)
+        self.database.execute("CREATE TABLE IF NOT EXISTS payments (key TEXT PRIMARY KEY, payee, amount)")
+
+    def send_payment(self, idempotency_key: str, payee: str, amount: int) -> None:
+        row = (idempotency_key, payee, str(amount))
+        self.database.execute("INSERT OR IGNORE INTO payments VALUES (?, ?, ?)", row)
+
+
+class Ledger:
+    def __init__(self, path: str, bank: MockBank) -> None:
+        self.database, self.bank = sqlite3.connect(path), bank
+        # Amounts are text, because a u64 can exceed SQLite's integers.
+        self.database.executescript("""
+            CREATE TABLE IF NOT EXISTS balances (account PRIMARY KEY, cash TEXT, shares TEXT);
+            CREATE TABLE IF NOT EXISTS progress (id PRIMARY KEY, cursor);
+            INSERT OR IGNORE INTO progress VALUES (0, NULL);
+        """)
+
+    def get_balance(self, account: int) -> tuple[int, int]:
+        query = "SELECT cash, shares FROM balances WHERE account = ?"
+        cash, shares = self.database.execute(query, (account,)).fetchone() or (0, 0)
+        return int(cash), int(shares)
+
+    def consume_page(self, client: Client) -> None:
+        (cursor,) = self.database.execute("SELECT cursor FROM progress").fetchone()
+        # No restore undoes a backed-up event, so the bank pays nothing that the cluster could forget.
+        page = client.read_stream("settlement", cursor, only_backed_up=True, wait_s=1)
+        # One transaction holds the balances and the cursor, so after a crash the whole page is repeated.
+        with self.database:
+            # The comparison keeps a second process from applying the same page.
+            update = "UPDATE progress SET cursor = ? WHERE cursor IS ?"
+            if self.database.execute(update, (page.cursor, cursor)).rowcount == 1:
+                for event in page.events:
+                    self._apply_event(event)
+
+    def _apply_event(self, event: StreamEvent) -> None:
+        match event.body:
+            case {"deposit": {"account": account, "funds": funds}}:
+                self._add_funds(account, funds["cash"], funds["shares"])
+            case {"trade": {"buyer": buyer, "seller": seller, "quantity": quantity, "price": price}}:
+                self._add_funds(buyer, -quantity * price, quantity)
+                self._add_funds(seller, quantity * price, -quantity)
+            case {"payment": {"account": account, "amount": amount, "payee": payee}}:
+                self._add_funds(account, -amount, 0)
+                # A repeated page has the same IDs, so the bank pays once.
+                self.bank.send_payment(event.id, payee, amount)
+            case body:
+                raise ValueError(f"event={event.id} has an unknown body={body!r}")
+
+    def _add_funds(self, account: int, cash: int, shares: int) -> None:
+        old_cash, old_shares = self.get_balance(account)
+        row = (account, str(old_cash + cash), str(old_shares + shares))
+        self.database.execute("INSERT OR REPLACE INTO balances VALUES (?, ?, ?)", row)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    ledger = Ledger(sys.argv[1], MockBank(sys.argv[2]))
+    with Client() as client:
+        while True:
+            ledger.consume_page(client)
