@@ -14,7 +14,9 @@ class MockBank:
 
     def __init__(self, path: str) -> None:
         self.database = sqlite3.connect(path, isolation_level=None)
-        self.database.execute("CREATE TABLE IF NOT EXISTS payments (key TEXT PRIMARY KEY, payee, amount)")
+        self.database.execute(
+            "CREATE TABLE IF NOT EXISTS payments (key TEXT PRIMARY KEY, payee, amount)"
+        )
 
     def send_payment(self, idempotency_key: str, payee: str, amount: int) -> None:
         row = (idempotency_key, payee, str(amount))
@@ -38,9 +40,9 @@ class Ledger:
 
     def consume_page(self, client: Client) -> None:
         (cursor,) = self.database.execute("SELECT cursor FROM progress").fetchone()
-        # No restore undoes a backed-up event, so the bank pays nothing that the cluster could forget.
+        # A restore of the newest cut keeps these events, so it contradicts no payment.
         page = client.read_stream("settlement", cursor, only_backed_up=True, wait_s=1)
-        # One transaction holds the balances and the cursor, so after a crash the whole page is repeated.
+        # The balances and the cursor commit together, so a crash repeats the whole page.
         with self.database:
             # The comparison keeps a second process from applying the same page.
             update = "UPDATE progress SET cursor = ? WHERE cursor IS ?"
@@ -52,7 +54,9 @@ class Ledger:
         match event.body:
             case {"deposit": {"account": account, "funds": funds}}:
                 self._add_funds(account, funds["cash"], funds["shares"])
-            case {"trade": {"buyer": buyer, "seller": seller, "quantity": quantity, "price": price}}:
+            case {
+                "trade": {"buyer": buyer, "seller": seller, "quantity": quantity, "price": price}
+            }:
                 self._add_funds(buyer, -quantity * price, quantity)
                 self._add_funds(seller, quantity * price, -quantity)
             case {"payment": {"account": account, "amount": amount, "payee": payee}}:

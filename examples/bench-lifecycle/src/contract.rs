@@ -73,7 +73,12 @@ impl Contract {
 
     /// One delivery is one transaction, so both messages, the result and the exit commit together.
     fn decide_trade(&mut self, is_settled: bool, due_us: u64) {
-        let decision = TradeDecision { is_settled, due_us, time_us: get_unix_time_us(), parties: self.terms.parties };
+        let decision = TradeDecision {
+            is_settled,
+            due_us,
+            time_us: get_unix_time_us(),
+            parties: self.terms.parties,
+        };
         for account in [self.buyer, self.seller] {
             account.finish_leg(self.terms.trade_id, decision).send();
         }

@@ -91,7 +91,12 @@ pub enum EscrowError {
 #[object]
 impl Escrow {
     #[init]
-    fn new(account: MemberId, deposit: Funds, exit_notifier: ExitNotifierRef, retry_policy: RetryPolicy) -> Self {
+    fn new(
+        account: MemberId,
+        deposit: Funds,
+        exit_notifier: ExitNotifierRef,
+        retry_policy: RetryPolicy,
+    ) -> Self {
         LEDGER.append(&LedgerEvent::Deposit { account, funds: deposit });
         Self {
             available: deposit,
@@ -191,7 +196,12 @@ impl Escrow {
     }
 
     /// Orders a payment outside the cluster. The debit and its event are one transaction.
-    pub fn pay_out(&mut self, account: MemberId, amount: u64, payee: String) -> Result<(), EscrowError> {
+    pub fn pay_out(
+        &mut self,
+        account: MemberId,
+        amount: u64,
+        payee: String,
+    ) -> Result<(), EscrowError> {
         self.debit_funds(Asset::Cash, amount)?;
         LEDGER.append(&LedgerEvent::Payment { account, amount, payee });
         Ok(())

@@ -143,7 +143,12 @@ impl Hub {
     }
 
     /// Debits `amount` of cash from `account`. The ledger's consumer then has a bank pay it to `payee`.
-    pub fn pay_out(&self, account: MemberId, amount: u64, payee: String) -> Result<Reply<()>, HubError> {
+    pub fn pay_out(
+        &self,
+        account: MemberId,
+        amount: u64,
+        payee: String,
+    ) -> Result<Reply<()>, HubError> {
         let escrow: EscrowRef = self.find_member_in_role(account, Role::Escrow)?.root.cast();
         Ok(escrow.pay_out(account, amount, payee).erase_error().tail_call())
     }

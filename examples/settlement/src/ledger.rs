@@ -11,8 +11,20 @@ pub const LEDGER: Stream<LedgerEvent> = Stream::new("settlement");
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[serde(rename_all = "snake_case")]
 pub enum LedgerEvent {
-    Deposit { account: MemberId, funds: Funds },
-    Trade { buyer: MemberId, seller: MemberId, quantity: u64, price: Price },
+    Deposit {
+        account: MemberId,
+        funds: Funds,
+    },
+    Trade {
+        buyer: MemberId,
+        seller: MemberId,
+        quantity: u64,
+        price: Price,
+    },
     /// Cash that has left `account`, and that a bank must pay to `payee`.
-    Payment { account: MemberId, amount: u64, payee: String },
+    Payment {
+        account: MemberId,
+        amount: u64,
+        payee: String,
+    },
 }

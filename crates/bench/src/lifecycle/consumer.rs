@@ -16,7 +16,9 @@ use vatwork_checker::Event;
 use vatwork_types::ComponentId;
 
 use super::{deployment::DEPOSIT, stream_reader::read_page};
-use crate::workload::{Context, Figures, LatencySummary, collect_figures, recorder::compare_values};
+use crate::workload::{
+    Context, Figures, LatencySummary, collect_figures, recorder::compare_values,
+};
 
 const READ_WAIT: Duration = Duration::from_millis(500);
 
@@ -49,16 +51,25 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(account_count: usize) -> Self {
-        let account = LedgerAccount { balance: DEPOSIT, event_count: 0, out_of_sequence_count: 0, last_sequence: 0 };
+        let account = LedgerAccount {
+            balance: DEPOSIT,
+            event_count: 0,
+            out_of_sequence_count: 0,
+            last_sequence: 0,
+        };
         Self { accounts: vec![account; account_count], lags_us: Vec::new() }
     }
 
-    pub fn apply_trade(&mut self, SettledTrade { sequence, buyer, seller, cash, shares }: SettledTrade) {
+    pub fn apply_trade(
+        &mut self,
+        SettledTrade { sequence, buyer, seller, cash, shares }: SettledTrade,
+    ) {
         let buyer = &mut self.accounts[buyer as usize];
         buyer.event_count += 1;
         buyer.out_of_sequence_count += u64::from(sequence != buyer.last_sequence + 1);
         buyer.last_sequence = sequence;
-        buyer.balance = Funds { cash: buyer.balance.cash - cash, shares: buyer.balance.shares + shares };
+        buyer.balance =
+            Funds { cash: buyer.balance.cash - cash, shares: buyer.balance.shares + shares };
         let seller = &mut self.accounts[seller as usize].balance;
         *seller = Funds { cash: seller.cash + cash, shares: seller.shares - shares };
     }
@@ -107,7 +118,9 @@ impl Consumer {
                     // Another run on the same cluster appends to the same stream.
                     if accounts.get(trade.buyer as usize) == Some(&component) {
                         ledger.apply_trade(trade);
-                        ledger.lags_us.push(now_us.saturating_sub(unix_time_us).try_into().unwrap_or(u32::MAX));
+                        ledger.lags_us.push(
+                            now_us.saturating_sub(unix_time_us).try_into().unwrap_or(u32::MAX),
+                        );
                     }
                 }
                 if is_stopping && page.is_at_end {

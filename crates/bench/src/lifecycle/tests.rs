@@ -12,7 +12,9 @@ use vatwork_checker::{Checker, Event, Guarantee, Guarantee::*, Status, Version};
 use vatwork_sdk::prelude::{ModuleHash, Reference, SpawnerRef, data};
 use vatwork_testkit::TestCluster;
 
-use super::{audit::list_final_events, consumer::Ledger, deployment::DEPOSIT, traffic::ExpectedChange};
+use super::{
+    audit::list_final_events, consumer::Ledger, deployment::DEPOSIT, traffic::ExpectedChange,
+};
 
 const DEADLINE: Duration = Duration::from_secs(2);
 
@@ -53,7 +55,8 @@ impl Exchange {
         let arguments = HubArguments { spawner: cluster.get_spawner(), contract_module };
         let hub: HubRef = cluster.spawn("bench_lifecycle_hub_v1", &arguments);
         let accounts = [0, 1].map(|index| {
-            cluster.spawn("bench_lifecycle_account_v1", &AccountArguments { deposit: DEPOSIT, index })
+            cluster
+                .spawn("bench_lifecycle_account_v1", &AccountArguments { deposit: DEPOSIT, index })
         });
         cluster.call(hub.register_accounts(0, accounts.into())).unwrap();
         let mut exchange = Self { cluster, hub, accounts, expected_changes: Default::default() };

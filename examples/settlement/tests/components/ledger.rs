@@ -19,7 +19,10 @@ fn only_deposits_settled_trades_and_debited_payments_append_an_event() {
     cluster.run_until_idle();
     cluster.call(hub.pay_out(SELLER, 1_000, "DE89".into())).unwrap();
     let error: EscrowError = get_root_cause(cluster.call(hub.pay_out(SELLER, 71, "DE89".into())));
-    assert_eq!(error, EscrowError::InsufficientFunds { asset: Asset::Cash, amount: 71, available: 70 });
+    assert_eq!(
+        error,
+        EscrowError::InsufficientFunds { asset: Asset::Cash, amount: 71, available: 70 }
+    );
 
     let funds = exchange.read_final_funds(&mut cluster);
     assert_eq!(funds, [SETTLED_FUNDS[0], Funds { cash: 70, shares: 90 }]);

@@ -150,7 +150,8 @@ fn escrow_does_not_subscribe_again_for_an_upgrade_marker_that_a_callee_supplies(
     let rejection = cluster.wait_for_outcome(price).unwrap_err();
     let faulty: AnyRef = cluster.spawn("failing_notifier", &arguments! { rejection: rejection });
     let (exit_notifier, retry_policy) = (faulty.cast(), RetryPolicy::Naive);
-    let arguments = EscrowArguments { account: BUYER, deposit: DEPOSIT, exit_notifier, retry_policy };
+    let arguments =
+        EscrowArguments { account: BUYER, deposit: DEPOSIT, exit_notifier, retry_policy };
     let escrow: EscrowRef = cluster.spawn("settlement_escrow_v1", &arguments);
 
     cluster.call(escrow.approve_contracts(vec![(CONTRACT, faulty.cast())])).unwrap();

@@ -73,7 +73,7 @@ fn concurrent_trades_cannot_spend_the_same_cash() {
 }
 
 #[test]
-fn completed_trades_leave_no_rows() {
+fn completed_trades_leave_no_rows_but_their_events() {
     let (mut cluster, exchange) = create_exchange();
     let mut count_rows_after_trades = || {
         for price in [1, 2_000, 2, 3] {
@@ -81,7 +81,7 @@ fn completed_trades_leave_no_rows() {
             assert_eq!(outcome.is_ok(), price <= DEPOSIT.cash);
         }
         cluster.run_until_idle();
-        cluster.audit().row_count
+        cluster.audit().row_count - cluster.read_stream("settlement").len() as u64
     };
     assert_eq!(count_rows_after_trades(), count_rows_after_trades());
 }
