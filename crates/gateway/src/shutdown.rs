@@ -60,6 +60,12 @@ impl Gateway {
         *self.0.shutdown.request_policy.borrow() != RequestPolicy::Serve
     }
 
+    pub(crate) async fn wait_until_stopping(&self) {
+        let mut policy = self.0.shutdown.request_policy.subscribe();
+        // The sender lives as long as the gateway.
+        let _ = policy.wait_for(|policy| *policy != RequestPolicy::Serve).await;
+    }
+
     /// Admits an HTTP request, unless the node is stopping.
     pub(crate) fn start_request(&self) -> Option<RequestInFlight> {
         // Subscribing first ensures that `drain_requests` waits for each admitted request.
@@ -75,7 +81,7 @@ impl Gateway {
             .into_response()
     }
 
-    fn format_shutdown_message(&self) -> String {
+    pub(crate) fn format_shutdown_message(&self) -> String {
         format!("node={} is stopping; use another node", self.0.node)
     }
 }

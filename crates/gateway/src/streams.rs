@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vatwork_client::{StreamError, StreamOptions, StreamPage};
+use vatwork_client::{Error, StreamError, StreamOptions, StreamPage};
 use vatwork_types::ShardId;
 
 use crate::{Gateway, authentication::Caller};
@@ -21,9 +21,13 @@ impl Gateway {
             let map = self.0.tables.lock().map.clone().unwrap_or_default();
             map.shards.keys().copied().filter(|shard| *shard != ShardId::CONTROL).collect()
         };
-        let result = client.read_stream_from(name, options, list_shards).await;
+        let result = tokio::select! {
+            result = client.read_stream_from(name, options, list_shards) => result,
+            // A waiting read would delay the stop, and any other node can repeat it.
+            () = self.wait_until_stopping() => Err(Error::Unreachable(self.format_shutdown_message()).into()),
+        };
         // The local client reports a refused token only after repeated attempts.
-        self.check_caller(caller).map_err(vatwork_client::Error::from)?;
+        self.check_caller(caller).map_err(Error::from)?;
         result
     }
 }

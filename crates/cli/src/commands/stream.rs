@@ -76,7 +76,7 @@ pub fn run(Command::Read(arguments): Command) -> Result<()> {
             let page = connection.apply_timeout(read).await?;
             let is_last = !follow && !page.has_more;
             if is_last || options.cursor.as_ref() != Some(&page.cursor) {
-                print_page(&page, output, *follow || is_last)?;
+                print_page(&page, output, is_last || (*follow && !page.events.is_empty()))?;
             }
             let message = format!(
                 "partitions={} are unavailable, so their events are missing until they return",

@@ -122,6 +122,18 @@ async fn unavailable_shard_delays_only_its_partition() {
     consumer.read_until(&client, 30).await;
 }
 
+#[tokio::test]
+async fn idle_client_does_not_report_the_end_before_it_has_read_a_new_shard() {
+    let cluster = TestCluster::start(1);
+    let client = cluster.connect().await;
+    // These block the client's runtime, so it cannot learn of the shard meanwhile.
+    let shard = cluster.run_json("cluster add-shard")["shards"][0].take();
+    cluster.run(&format!("deploy source event_source.wasm --shard {shard}"));
+    append_events(&cluster, "source", 1);
+    let page = client.read_stream("numbers", &StreamOptions::default()).await.unwrap();
+    assert!(page.has_more || page.events.len() == 1);
+}
+
 #[test]
 fn restore_keeps_earlier_cursors_and_event_ids_and_invalidates_later_ones() {
     let source = TestCluster::start(1);

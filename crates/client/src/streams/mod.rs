@@ -198,7 +198,13 @@ impl Client {
         {
             self.refresh_topology().await?;
         }
-        self.read_stream_from(name, options, list_shards).await
+        let shards = list_shards();
+        let mut page = self.read_stream_from(name, options, list_shards).await?;
+        // The answers can be the first news of a shard, whose events the page then lacks.
+        page.has_more |= self.get_discovery().is_topology_outdated()
+            && self.refresh_topology().await.is_err()
+            || list_shards() != shards;
+        Ok(page)
     }
 
     /// Like [`Self::read_stream`], for a transport whose topology lacks the shards.

@@ -12,7 +12,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{Semaphore, SemaphorePermit, mpsc, oneshot},
     time::{Instant, sleep, timeout},
 };
 use vatwork_api::ClientRequest;
@@ -35,6 +35,8 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
 /// Limits the rate of polls that a leader answers at once without an event.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the memory of a node's client, which serves any number of one token's callers.
+pub(super) const MAX_CONCURRENT_PAGE_COUNT: usize = 16;
 
 pub(super) type PartitionResult = Result<std::result::Result<StreamPage, StreamError>>;
 type SendRead = dyn Fn(ShardId, StreamRead) -> BoxFuture<'static, PartitionResult> + Send + Sync;
@@ -59,6 +61,7 @@ pub(crate) struct PartitionRequests {
     send_read: Box<SendRead>,
     shards: Arc<Mutex<HashMap<ShardId, ShardHealth>>>,
     polls: Arc<Mutex<HashMap<PollKey, Poll>>>,
+    page_permits: Semaphore,
 }
 
 impl PartitionRequests {
@@ -90,7 +93,14 @@ impl PartitionRequests {
         + Sync
         + 'static,
     ) -> Self {
-        Self { send_read: Box::new(send_read), shards: Arc::default(), polls: Arc::default() }
+        let ((shards, polls), page_permits) =
+            (Default::default(), Semaphore::new(MAX_CONCURRENT_PAGE_COUNT));
+        Self { send_read: Box::new(send_read), shards, polls, page_permits }
+    }
+
+    /// Hold it while fetching events, but not while waiting for one.
+    pub(super) async fn acquire_page_permit(&self) -> SemaphorePermit<'_> {
+        self.page_permits.acquire().await.expect("it is never closed")
     }
 
     /// `None` if `shard` is unavailable.

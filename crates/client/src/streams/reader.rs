@@ -197,6 +197,7 @@ impl Reader<'_> {
         shards: &[ShardId],
     ) -> Result<BTreeMap<ShardId, Batch>, StreamError> {
         use streams::StreamStart::After;
+        let _permit = self.requests.acquire_page_permit().await;
         let mut batches = BTreeMap::<ShardId, Batch>::new();
         let mut starts = Vec::from_iter(
             shards.iter().map(|shard| (*shard, After(self.cursor.get_position(*shard)))),

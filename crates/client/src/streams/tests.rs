@@ -269,6 +269,19 @@ async fn page_is_bounded_and_one_busy_partition_can_fill_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn concurrent_reads_take_turns_to_fetch_events() {
+    let (cluster, options) = (Cluster::new(1), StreamOptions::default());
+    cluster.update_partition(1, |partition| partition.latency = Duration::from_millis(100));
+    let reads = futures::future::try_join_all((0..100).map(|_| cluster.read_page(&options)));
+    let count_requests = async {
+        sleep(Duration::from_millis(50)).await;
+        cluster.state.lock().open_request_count
+    };
+    let (pages, request_count) = tokio::join!(reads, count_requests);
+    assert_eq!((pages.unwrap().len(), request_count), (100, partitions::MAX_CONCURRENT_PAGE_COUNT));
+}
+
+#[tokio::test(start_paused = true)]
 async fn restore_withholds_all_events_until_each_position_is_verified() {
     let (cluster, options) = (Cluster::new(2), &mut create_follower_options());
     cluster.append_event(2, 1);
