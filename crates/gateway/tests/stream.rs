@@ -97,6 +97,23 @@ async fn unknown_token_and_untrusted_certificate_are_refused() {
 }
 
 #[tokio::test]
+async fn planned_stop_ends_a_waiting_stream_read() {
+    let mut node = start_gateway(Grant::Operator).await;
+    let read =
+        proto::ReadStreamRequest { stream: "trades".into(), wait_ms: 60_000, ..Default::default() };
+    let mut request = tonic::Request::new(read);
+    let authorization = format!("Bearer {}", node.config.token).parse().unwrap();
+    request.metadata_mut().insert("authorization", authorization);
+    let mut client = GatewayClient::new(open_channel(&node.config).await);
+    let stop = async {
+        node.batches.recv().await.unwrap();
+        node.gateway.drain_requests().await;
+    };
+    let (result, ()) = tokio::join!(client.read_stream(request), stop);
+    assert_eq!(result.unwrap_err().code(), Code::Unavailable);
+}
+
+#[tokio::test]
 async fn frame_reaches_the_backend_as_one_ordered_batch() {
     let mut node = start_gateway(create_counter_grant()).await;
     let stream = RawStream::open(&node.config).await.unwrap();

@@ -177,6 +177,32 @@ fn restore_keeps_earlier_cursors_and_event_ids_and_invalidates_later_ones() {
 }
 
 #[test]
+fn backed_up_read_withholds_events_until_the_continuous_backup_holds_them() {
+    let source = TestCluster::start(1);
+    source.run("deploy source event_source.wasm");
+    append_events(&source, "source", 2);
+    let page = source.run_json("stream read numbers --backed-up");
+    assert_eq!(list_numbers(&page), [0; 0]);
+    let path = source.get_path("archive");
+    let mut backup = source.create_command(&format!("backup {path} --continuous")).spawn().unwrap();
+    let body = json!({"cursor": page["cursor"], "only_backed_up": true, "wait_ms": 60_000});
+    let (_, text) =
+        HttpClient::new(&source, 1).send_request("POST", READ_PATH, &["-d", &body.to_string()]);
+    backup.kill().unwrap();
+    backup.wait().unwrap();
+    let page: Value = serde_json::from_str(&text).unwrap();
+    assert_eq!(list_numbers(&page), [0, 1]);
+    append_events(&source, "source", 1);
+    let command = format!("stream read numbers --cursor {}", page["cursor"].as_str().unwrap());
+    assert_eq!(list_numbers(&source.run_json(&format!("{command} --backed-up"))), [0; 0]);
+
+    let target = TestCluster::start(1);
+    target.run(&format!("restore {path}"));
+    append_events(&target, "source", 2);
+    assert_eq!(list_numbers(&target.run_json(&command)), [2, 3]);
+}
+
+#[test]
 fn consumer_behind_the_retention_is_told_and_can_skip() {
     let cluster = TestCluster::start_with(1, |options| {
         options.node_arguments = vec!["--stream-retention-mib=1".into()];

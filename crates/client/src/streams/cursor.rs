@@ -23,7 +23,7 @@ const MAX_TEXT_BYTES: usize = 256 << 10;
 pub(super) struct Cursor {
     stream: String,
     pub member: StreamMember,
-    /// The restore generations in which every one of `positions` has been found valid.
+    /// The shards' generations since every one of `positions` was last found valid.
     pub verified_generations: BTreeSet<u32>,
     /// A partition without an entry, such as that of a new shard, is read from its first event.
     pub positions: BTreeMap<ShardId, StreamPosition>,

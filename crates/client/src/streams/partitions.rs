@@ -159,7 +159,7 @@ impl PartitionRequests {
             let (polls, key) = (self.polls.clone(), key.clone());
             let task = tokio::spawn(async move {
                 let result = timeout(POLL_WAIT + MIN_TIMEOUT, answer).await;
-                if matches!(result, Ok(Ok(Ok(page))) if page.events.is_empty()) {
+                if !matches!(result, Ok(Ok(Ok(page))) if !page.events.is_empty()) {
                     min_interval.await;
                 }
                 polls.lock().remove(&key);

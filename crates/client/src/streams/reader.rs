@@ -157,6 +157,8 @@ impl Reader<'_> {
                 Some(Ok(Ok(page))) => Answer::Page(page),
                 Some(Ok(Err(error))) => Answer::Refused(error),
                 Some(Err(Error::Refused(RequestError::NotFound { .. }))) => Answer::NoSuchShard,
+                // The shard has lost commits, and waits to be replaced.
+                Some(Err(Error::Refused(RequestError::Conflict { .. }))) => Answer::Unavailable,
                 Some(Err(error)) => return Err(error),
             };
             Ok((shard, answer))
@@ -315,7 +317,12 @@ impl Reader<'_> {
     /// Returns false if a restore may have invalidated the position of a partition that has no batch.
     fn verify_generations(&mut self, batches: &BTreeMap<ShardId, Batch>) -> bool {
         let generations = BTreeSet::from_iter(batches.values().map(|batch| batch.generation));
-        if generations.is_subset(&self.cursor.verified_generations) {
+        // A restore changes the generation of every shard, and a forced recovery only of some.
+        if generations.is_empty()
+            || self.cursor.verified_generations.is_empty()
+            || !generations.is_disjoint(&self.cursor.verified_generations)
+        {
+            self.cursor.verified_generations.extend(generations);
             return true;
         }
         let is_verified = self.cursor.positions.keys().all(|shard| batches.contains_key(shard));

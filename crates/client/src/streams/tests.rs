@@ -23,6 +23,9 @@ struct Partition {
     events: Vec<(StreamPosition, streams::StreamEvent)>,
     expired_count: usize,
     is_down: bool,
+    needs_replacement: bool,
+    /// Overrides that of the cluster, as after a forced recovery.
+    generation: Option<u32>,
     latency: Duration,
 }
 
@@ -41,6 +44,9 @@ impl State {
         let Some(partition) = self.partitions.get(&shard) else {
             return Some(Err(RequestError::NotFound { message: "no such shard".into() }.into()));
         };
+        if partition.needs_replacement {
+            return Some(Err(RequestError::Conflict { message: "lost commits".into() }.into()));
+        }
         let Partition { events, expired_count, is_down: false, .. } = partition else {
             return None;
         };
@@ -70,8 +76,11 @@ impl State {
             byte_count += events[end].1.body.len() as u32;
             end += 1;
         }
-        let (next, is_at_end, generation) =
-            (get_position(end), end == events.len(), self.generation);
+        let (next, is_at_end, generation) = (
+            get_position(end),
+            end == events.len(),
+            partition.generation.unwrap_or(self.generation),
+        );
         Some(Ok(Ok(streams::StreamPage {
             events: events[start..end].to_vec(),
             next,
@@ -227,6 +236,18 @@ async fn unavailable_shard_delays_one_page_and_gets_one_request() {
     cluster.update_partition(2, |partition| partition.is_down = false);
     options.wait = Duration::from_secs(1);
     assert_eq!(cluster.read_numbers(options).await, [1000]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shard_that_waits_for_its_replacement_delays_neither_an_intact_nor_a_recovered_one() {
+    let (cluster, options) = (Cluster::new(3), &mut create_follower_options());
+    (1..=3).for_each(|shard| cluster.append_event(shard, shard));
+    assert_eq!(cluster.read_numbers(options).await, [1, 2, 3]);
+    cluster.update_partition(2, |partition| partition.generation = Some(7));
+    cluster.update_partition(3, |partition| partition.needs_replacement = true);
+    (1..=2).for_each(|shard| cluster.append_event(shard, shard));
+    let page = cluster.read_page(options).await.unwrap();
+    assert_eq!((page.events.len(), page.unavailable_partitions), (2, vec![ShardId(3)]));
 }
 
 #[tokio::test(start_paused = true)]

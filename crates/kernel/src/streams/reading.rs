@@ -12,7 +12,7 @@ use crate::{
     },
 };
 
-/// Bounds the chunks that a read fetches in vain.
+/// A read doubles its scans up to this, so it fetches fewer chunks in vain than it uses.
 const SCAN_PAGE_ROW_COUNT: usize = 64;
 
 impl Kernel {
@@ -71,7 +71,7 @@ impl Kernel {
             (read.stream.clone(), last_sequence + 1),
         );
         let (max_bytes, mut page_bytes) = (read.max_bytes.min(MAX_PAGE_BYTES) as usize, 0);
-        let row_count = (read.max_event_count as usize).clamp(1, SCAN_PAGE_ROW_COUNT);
+        let mut row_count = 1;
         'scan: while !range.is_empty() {
             for (_, chunk) in self.store.scan_page::<StreamChunkKey>(&mut range, row_count) {
                 let events = chunk.iter_events();
@@ -90,6 +90,7 @@ impl Kernel {
                     }
                 }
             }
+            row_count = (2 * row_count).min(SCAN_PAGE_ROW_COUNT);
         }
         self.store.count_response(page_bytes);
         page
