@@ -92,9 +92,23 @@ With one byte of credit, seed 451 of the random loss of shards still had a backl
 70 to 80 events, and it ran 0.4 deliveries a second: its deliveries added events that it had to deliver itself, and the [128 credits of a cycle](flows.md) were less than one event. So it lived on the overdraft.
 Each credit of a cycle now covers at least one event. The default credit is as large as the largest body, so no real cluster was affected.
 
+## Automatic moves in the simulator
+
+Ordinary traffic is too sparse for automatic placement. Two heavier workloads had been dropped, because 6 seeds with credits of 1,000 or 4,000 bytes were still working off a backlog after their 180 s. Their code was not kept, so
+both were written again: two steady pairs, and a flood in every fifth step. Every run with automatic placement has them. `--automatic-moves` also makes requested moves and faults rarer, because each discards a component's samples.
+
+| First 700 seeds | |
+|---|---|
+| With an automatic move | 271, which began 399. Before: 7 moves in about 250 seeds. |
+| Failed | 2 |
+
+- **Seed 671 missed the progress limit.** The waiting shard had moved nothing. Bodies of up to 100 KB crossed in chunks of 512 bytes, through a window of 250 bytes: one chunk in each round trip of 0.3 s. The windows assumed that no body exceeds the credit,
+  as with the default. A body's chunks now count as less than two credits together. A longer limit or smaller bodies would have weakened the test instead.
+- **Seed 386 refused a true item.** A destination introduced the replacement of its lost source with a held route, which named that shard as the host. A member ignores a held route, so it is no longer validated. No directed test has that schedule.
+
+Half of all runs now also vary each machine's load, so that nodes switch the pipeline depth at 60%, and the batching of the spare voter's appends at 25%. A host without work takes no reading,
+so a loaded machine also gets an unrelated request every 100 ms. A long run crosses each threshold about 55 times. Steal time is not simulated.
+
 ## What remains
 
-- The simulator's traffic is too sparse for automatic placement, which a quarter of its seeds with moves enable. Added floods gave 7 automatic moves in about 250 seeds.
-  With them 2 of 1,000 seeds, and with a steady pair of components 4 of about 200, were still working off a backlog when their 180 s ended. The four traces that were
-  read had credits of 1,000 or 4,000 bytes and were still making progress. Whether moves contribute was not established. Neither workload was kept.
 - Each replacement keeps a row for each lost component that had moved.

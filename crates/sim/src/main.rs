@@ -48,6 +48,9 @@ struct Options {
     /// Move components between shards throughout each run.
     #[arg(long, conflicts_with = "isolation")]
     moves: bool,
+    /// Like --moves, but with automatic placement in each run, and few requested moves.
+    #[arg(long, conflicts_with = "isolation")]
+    automatic_moves: bool,
     /// Append each delivery to a stream, and consume that throughout each run.
     #[arg(long, conflicts_with = "isolation")]
     streams: bool,
@@ -150,7 +153,8 @@ fn main() -> ExitCode {
         prints_trace: arguments.trace,
         uses_backup_token: arguments.backup_token,
         has_partial_data_loss: arguments.partial_data_loss,
-        has_moves: arguments.moves,
+        has_moves: arguments.moves || arguments.automatic_moves,
+        has_automatic_moves: arguments.automatic_moves,
         has_streams: arguments.streams,
     };
     let Options { seeds, threads, max_failures, trace, isolation, scale, .. } = arguments;

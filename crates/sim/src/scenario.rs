@@ -12,7 +12,7 @@ use vatwork_replication::ReplicationConfig;
 use vatwork_types::{NodeId, module_chunks::CHUNK_BYTES};
 
 use crate::{
-    cluster::{Delay, Timing, read_slice_clock},
+    cluster::{Delay, Timing, read_machine_times, read_slice_clock},
     faults::Fault,
     program::ProgramConfig,
     workload::OPERATION_COUNT,
@@ -30,6 +30,8 @@ pub struct Scenario {
     pub max_worker_count: u64,
     pub compile_poll_count: u32,
     pub pipeline_depth: usize,
+    /// Otherwise every node keeps `pipeline_depth`, and always batches the appends of spare voters.
+    pub has_varying_load: bool,
     pub kernel: KernelConfig,
     pub replication: ReplicationConfig,
     pub control: ControlConfig,
@@ -102,6 +104,7 @@ impl Scenario {
             max_worker_count: choose_value(random, [1, 1, 3]),
             compile_poll_count: choose_value(random, [0, 3, 50]),
             pipeline_depth: choose_value(random, [1, 2, 8]),
+            has_varying_load: false,
             kernel: generate_kernel_config(random),
             replication: generate_replication_config(random),
             control: ControlConfig {
@@ -150,13 +153,19 @@ impl Scenario {
         }
     }
 
-    pub fn add_moves(&mut self, random: &mut impl Rng) {
+    pub fn add_moves(&mut self, random: &mut impl Rng, are_mostly_automatic: bool) {
         self.shard_count = self.shard_count.max(2);
         self.move_probability = choose_value(random, [0.1, 0.3, 0.8]);
-        self.has_automatic_placement = random.random_bool(0.25);
+        self.has_automatic_placement = random.random_bool(0.25) || are_mostly_automatic;
         if self.has_automatic_placement {
             // A component stays in its shard for at least 10 s.
             self.step_interval = Delay::new(Duration::from_millis(100), Duration::from_secs(1));
+        }
+        // A requested move and a failover each discard a component's samples.
+        if are_mostly_automatic {
+            self.move_probability /= 10.0;
+            self.step_count = self.step_count.max(120);
+            self.fault_probability = self.fault_probability.min(0.1);
         }
     }
 
@@ -200,6 +209,11 @@ impl Scenario {
             config.kernel.storage_quota_bytes = quota_bytes;
         }
         config.replication = self.replication.clone();
+        if self.has_varying_load {
+            config.machine_probes.read_machine_times = read_machine_times;
+            config.replication.min_batching_busy_percent =
+                ReplicationConfig::default().min_batching_busy_percent;
+        }
         // A data loss leaves one voter of a group. Four nodes would include all those of some shard.
         config.control =
             ControlConfig { has_extra_voters: !self.has_data_loss, ..self.control.clone() };

@@ -49,6 +49,8 @@ pub struct RunOptions {
     pub has_partial_data_loss: bool,
     /// Components move between shards throughout the run.
     pub has_moves: bool,
+    /// With `has_moves`: every run has automatic placement, and lasts long enough for its moves.
+    pub has_automatic_moves: bool,
     /// Each delivery appends an event, which a consumer reads.
     pub has_streams: bool,
 }
@@ -87,7 +89,7 @@ fn run_clusters(seed: u64, options: RunOptions) -> RunReport {
         (scenario.node_count, scenario.replica_count, scenario.shard_count) = (6, 3, 4);
     }
     if options.has_moves {
-        scenario.add_moves(&mut random);
+        scenario.add_moves(&mut random, options.has_automatic_moves);
     }
     let modules = Modules::new(random.random(), scenario.program.clone());
     modules.recorder.borrow_mut().has_moves = scenario.has_moves();
@@ -126,6 +128,7 @@ pub(crate) struct Simulation {
 
 impl Simulation {
     fn new(seed: u64, scenario: Scenario, modules: Rc<Modules>, start_time: MonotonicTime) -> Self {
+        let scenario = Scenario { has_varying_load: seed.is_multiple_of(2), ..scenario };
         tracing::debug!(?scenario);
         let scenario = Rc::new(scenario);
         let (host_scenario, host_modules) = (scenario.clone(), modules.clone());
@@ -141,12 +144,10 @@ impl Simulation {
                 Rc::new(host_modules.engine.share_registry(compile_poll_count))
             }),
         };
+        let mut cluster = Cluster::with_start_time(config, start_time);
+        cluster.has_varying_load = scenario.has_varying_load;
         Self {
-            workload: Workload::new(
-                Cluster::with_start_time(config, start_time),
-                modules,
-                scenario,
-            ),
+            workload: Workload::new(cluster, modules, scenario),
             faults: FaultInjector::default(),
             next_reconnection_time: start_time + CLIENT_TIMEOUT,
         }

@@ -30,6 +30,8 @@ const REQUIRED_PATHS: &[&str] = &[
     "no reply through the relay; sending frames directly",
     "outcome: cycle of promises",
     "load shed",
+    "machine load: crossed 25%",
+    "machine load: crossed 60%",
     "outcome: abandoned",
     "outcome: revoked",
     "outcome: terminated",
@@ -113,6 +115,16 @@ fn seeds_with_moves_keep_every_guarantee() {
     ] {
         assert!(coverage.0.contains_key(path), "no seed reached path={path:?}");
     }
+}
+
+#[test]
+fn seeds_with_automatic_moves_keep_every_guarantee() {
+    let options = RunOptions { has_moves: true, has_automatic_moves: true, ..Default::default() };
+    let moving_seeds = Vec::from_iter((0..60).filter(|&seed| {
+        println!("seed={seed}");
+        run_seed(seed, options).coverage.0.contains_key("starting an automatic move")
+    }));
+    assert!(moving_seeds.len() >= 15, "moving_seeds={moving_seeds:?}");
 }
 
 #[test]

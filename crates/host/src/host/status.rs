@@ -36,6 +36,11 @@ impl Host {
         self.workers.get_inline_worker().sum_estimated_work_ns()
     }
 
+    /// The load that decides the pipeline depth and the batching of appends. For simulations.
+    pub fn get_machine_busy_percent(&self) -> u8 {
+        self.starvation.get_machine_busy_percent()
+    }
+
     /// Empties the kernels' row caches, for a node that has become idle.
     pub fn release_caches(&mut self, now: Now) {
         self.workers.broadcast_command(now, || Command::ReleaseCaches);

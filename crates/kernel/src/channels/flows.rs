@@ -192,9 +192,9 @@ impl Kernel {
             return self.queue_item(flow, item);
         };
         while let Some(chunk) = self.take_missing_chunk(flow.peer, &item) {
-            self.append_flow_item(flow, &chunk, kind, share);
+            self.append_flow_item(flow, &chunk, kind, share, 1);
         }
-        self.append_flow_item(flow, &item, kind, share);
+        self.append_flow_item(flow, &item, kind, share, 1);
     }
 
     /// Returns `None` if `byte_count` more bytes have to wait, and otherwise the share that they use.
@@ -228,19 +228,20 @@ impl Kernel {
         Some((self.store.get(flow.to_key())?.byte_count, age))
     }
 
-    /// Returns the bytes that `item` takes in the window.
+    /// Returns the bytes of `item`. The window counts them divided by `divisor`.
     fn append_flow_item(
         &mut self,
         flow: Flow,
         item: &Item,
         kind: WindowKind,
         share: Option<Share>,
+        divisor: u64,
     ) -> u64 {
         self.announce_item(flow.peer, item);
         let body_bytes: u64 = item.iter_bodies().map(|body| u64::from(body.byte_count)).sum();
         let byte_count = get_item_bytes(item).saturating_sub(body_bytes);
         let capacity = (kind, kind.get_capacity_bytes(self.config.flow_credit_bytes));
-        self.channels.get_link_mut(flow.peer).reserve_bytes(capacity, share, byte_count);
+        self.channels.get_link_mut(flow.peer).reserve_bytes(capacity, share, byte_count.div_ceil(divisor));
         self.append_item(flow.peer, item, flow.precedes_proof().then_some(flow.sender));
         if let Some(message) = item.get_message() {
             self.await_remote_charge(flow.peer, message);
@@ -335,8 +336,13 @@ impl Kernel {
             return ITEM_BYTES;
         }
         let chunk = self.take_missing_chunk(flow.peer, &head);
-        let byte_count =
-            self.append_flow_item(flow, chunk.as_ref().unwrap_or(&head), WindowKind::Queued, None);
+        // Bodies count as less than two credits, so their round trips are bounded whatever the credit is.
+        let body_bytes: u64 = head.iter_bodies().map(|body| u64::from(body.byte_count)).sum();
+        let (item, divisor) = match &chunk {
+            Some(chunk) => (chunk, (body_bytes / self.config.flow_credit_bytes.max(1)).max(1)),
+            None => (&head, 1),
+        };
+        let byte_count = self.append_flow_item(flow, item, WindowKind::Queued, None, divisor);
         self.channels.backlogs.charge_sender(flow, byte_count);
         match chunk {
             Some(_) => *self.store.get_slot(flow.to_item_key(index)) = Some(head),

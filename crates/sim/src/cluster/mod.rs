@@ -3,6 +3,7 @@
 mod bounded_reader;
 mod client;
 mod commit_log;
+mod machine_load;
 mod network;
 mod process;
 mod recovery;
@@ -35,6 +36,7 @@ use vatwork_types::{
 pub use self::{
     client::{Client, OPERATOR},
     commit_log::CommitLog,
+    machine_load::read_machine_times,
     network::{Network, PacketFaults},
     process::{Clock, Disk, Process},
     recovery::KEY_HOLDER,
@@ -82,6 +84,8 @@ pub struct Cluster {
     pub random: ChaCha8Rng,
     /// True until the first founder has seen a committed map.
     pub has_bootstrap_permit: bool,
+    /// The hosts notice that only if their probe is [`read_machine_times`].
+    pub has_varying_load: bool,
     pub(crate) config: ClusterConfig,
     /// Machines that are up but run no process, and therefore refuse connections.
     killed_nodes: BTreeSet<NodeId>,
@@ -123,6 +127,7 @@ impl Cluster {
             commit_log: Arc::default(),
             random: ChaCha8Rng::seed_from_u64(config.seed),
             has_bootstrap_permit: true,
+            has_varying_load: false,
             config,
             killed_nodes: BTreeSet::new(),
             packet_hasher: FxHasher::default(),
@@ -263,7 +268,13 @@ impl Cluster {
             (timing.log_sync, timing.state_flush) = (SLOW_DISK_DELAY, SLOW_DISK_DELAY);
         }
         let process = self.processes.get_mut(&node).expect("the node is running");
+        if self.has_varying_load
+            && let Some(request) = process.machine.begin_turn(time, node, random)
+        {
+            process.push_input(Input::Request(Box::new(request)));
+        }
         let outputs = process.run_turn(time, &self.disks[&node], &timing, random);
+        process.machine.end_turn(process.host.get_machine_busy_percent());
         if node == NodeId(1)
             && process.map.as_ref().is_some_and(|map| map.version > INITIAL_MAP_VERSION)
         {

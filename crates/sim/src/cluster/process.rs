@@ -10,7 +10,7 @@ use vatwork_types::{
     MonotonicTime, NodeId, Now, cluster_map::ClusterMap, engine::Engine, request::Request,
 };
 
-use super::{Timing, network::Packet, resources::WorkMeter};
+use super::{Timing, machine_load::Machine, network::Packet, resources::WorkMeter};
 
 /// The wall-clock time at which every simulation starts.
 const START_UNIX_US: u64 = 1_800_000_000_000_000;
@@ -68,6 +68,7 @@ pub struct Process {
     pub are_workers_blocked: bool,
     /// When the next turn is due, in simulated time.
     pub(super) deadline: MonotonicTime,
+    pub(super) machine: Machine,
     turn_end_time: MonotonicTime,
     inputs: Vec<Input>,
     /// Their connections carry replies even if the host lacks their addresses.
@@ -103,6 +104,7 @@ impl Process {
             deadline: clock.start_time,
             turn_end_time: clock.start_time,
             clock,
+            machine: Machine::default(),
             inputs: Vec::new(),
             connected_peers: BTreeSet::new(),
             threads,

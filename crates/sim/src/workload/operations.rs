@@ -25,6 +25,10 @@ use crate::{
 
 type Operation = fn(&mut Workload, Actor) -> Option<()>;
 
+/// These two apply to each step of a run with automatic placement.
+const STEADY_PAIR_COUNT: usize = 2;
+const FLOOD_PROBABILITY: f64 = 0.2;
+
 pub const OPERATION_COUNT: usize = 16;
 const OPERATIONS: [Operation; OPERATION_COUNT] = [
     Workload::send_step,
@@ -63,6 +67,10 @@ impl Workload {
             && self.cluster.random.random_bool(self.scenario.move_probability)
         {
             self.move_component(session);
+        }
+        if self.scenario.has_automatic_placement {
+            self.send_steady_traffic(session);
+            self.send_flood(session);
         }
         operation(self, session)
     }
@@ -245,6 +253,29 @@ impl Workload {
             MOVE,
             to_value(MoveArguments { shard, max_pause_ms, pin: false }),
         );
+        Some(())
+    }
+
+    /// Makes the first component of each pair send to the second, which automatic placement then moves to it.
+    fn send_steady_traffic(&mut self, session: Actor) {
+        let mut roots = Vec::from_iter(self.sessions[&session].names.iter().filter_map(|name| {
+            let Identity::Root(owner) = self.model.get_identity(session, *name) else { return None };
+            (!self.model.components[&owner].is_termination_requested).then_some((owner, *name))
+        }));
+        roots.sort_unstable();
+        roots.dedup();
+        for &[(_, sender), (_, receiver)] in roots.as_chunks().0.iter().take(STEADY_PAIR_COUNT) {
+            let step = Step { depth: 0, ..self.create_step(Task::Send) };
+            self.submit_call(session, sender, STEP, step.to_arguments(vec![receiver]));
+        }
+    }
+
+    /// Sometimes makes a component send many messages to one target.
+    fn send_flood(&mut self, session: Actor) -> Option<()> {
+        self.cluster.random.random_bool(FLOOD_PROBABILITY).then_some(())?;
+        let (target, arguments) =
+            (self.choose_root(session)?, self.create_arguments(session, Task::Flood));
+        self.submit_call(session, target, STEP, arguments);
         Some(())
     }
 
