@@ -98,3 +98,18 @@ These are the results of a move, by the time from the previous move to the outag
 | None | Aborted | Completed | Not run |
 | Without a key | Aborted | Aborted | Completed |
 | With a key | Aborted | Aborted (20 s) | Aborted |
+
+### Weak imports
+
+The 24 hours are removed, and the 4 minutes remain. A repeat needs no reference: its fingerprint covers the root's name, which is derived from the session.
+
+| Option | Verdict |
+|---|---|
+| The former host releases the root | Reasoned only. Every node caches that name, and a key that is used again in the hour after its result has expired must still be sent from there. |
+| Every session's idle root keeps no node | Reasoned only. A call after 12 s would wait for the home. |
+| **The root in a keyed HTTP session keeps no node** | Chosen. A new command that names it is refused as overloaded until the home has introduced the shard again. |
+
+The flush of senders stays complete, because no command is saved outside the tree. A call that is pending in a former host now needs the home to renew its key's row, once in 25 hours at least.
+The node's own session for requests without a key has no mark by which the kernel could tell it from a client's, and its commands are numbered, so a refusal would need an order. It still holds its root until the target is evicted.
+
+Kernel tests cover the rule. The simulator has no sessionless requests.

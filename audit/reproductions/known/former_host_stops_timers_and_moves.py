@@ -1,8 +1,8 @@
 # test: fail
 # test: fail --move
 # known issue: Hangs and crashes
-# trigger: A shard is unavailable that a component has left, and where it served a keyed HTTP call in the last
-#   24 hours, or any in the last 4 minutes
+# trigger: A shard is unavailable that a component has left, and where it served an HTTP call in the
+#   4 minutes before the outage
 # effect: The component's [ordered timers wait, and it cannot move](journal/design/following-moves.md#an-unavailable-former-host).
 # avoid: Pin the component before its first such call.
 """The outage of a former host must not stop an ordered timer, or with `--move` a move.

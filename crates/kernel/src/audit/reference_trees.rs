@@ -9,7 +9,7 @@ use crate::{
     channels::frame::Item,
     identity::HolderId,
     moves::MoveSignal,
-    ordering::reference_tree::{TreeChange, TreeNode},
+    ordering::reference_tree::{TreeChange, TreeNode, weak_imports::is_weak_import},
     storage::{Key, reference_counts::visit_references, rows::Status, schema::*},
 };
 
@@ -59,8 +59,13 @@ pub(super) fn check_reference_trees(
         visit_rows(reader, |TreeNodeKey(_, component), node| {
             auditor.check_node(shard, component, &node)
         });
-        visit_rows(reader, |ImportNameKey(identity, _), _| {
-            identity.get_receiver().into_iter().for_each(|owner| auditor.check_member(shard, owner))
+        visit_rows(reader, |ImportNameKey(identity, holder), _| {
+            let session = holder.is_session().then(|| read_row(reader, SessionKey(holder))).flatten();
+            if let Some(owner) = identity.get_receiver()
+                && !is_weak_import(identity, holder, session.as_ref())
+            {
+                auditor.check_member(shard, owner);
+            }
         });
         auditor.check_table::<DeadLetterKey>(shard);
         auditor.check_table::<PromiseKey>(shard);

@@ -37,6 +37,8 @@ pub fn find_repeatable_key(id: &CommandId) -> Option<&str> {
 
 /// A target keeps a claim for an hour longer than a sessionless result lasts.
 const CLAIM_RENEWAL_INTERVAL: Duration = Duration::from_secs(30 * 60);
+/// Shorter than an introduction keeps this shard in a tree.
+const RENEWAL_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Stored rows depend on this formula, so it must never change.
 fn compute_key_hash(client: ClientId, namespace: Option<&str>, key: &str) -> KeyHash {
@@ -140,14 +142,16 @@ impl Kernel {
         else {
             return;
         };
-        let alarm = self.schedule_claim_renewal(session, &id);
-        self.store.get_mut(result_key).expect("it was just read").alarm = alarm;
-        let Some(callee) = self.store.get_promise(subscription.promise).callee else { return };
+        // Only a shard that holds a reference, and is in its tree, may send to it.
+        let callee = self.store.get_promise(subscription.promise).callee.filter(|callee| {
+            self.store.get(ImportNameKey(Identity::from_root(*callee), session)).is_some()
+        });
+        let is_joining = callee.is_some_and(|callee| !self.rejoin_reference_tree(callee));
+        let delay = if is_joining { RENEWAL_RETRY_DELAY } else { CLAIM_RENEWAL_INTERVAL };
+        let alarm = self.schedule_alarm(session, delay, Alarm::RenewClaim(key.clone()));
+        self.store.get_mut(result_key).expect("it was just read").alarm = Some(alarm);
+        let Some(callee) = callee.filter(|_| !is_joining) else { return };
         let root = Identity::from_root(callee);
-        // Only a shard that holds a reference may send to it.
-        if self.store.get(ImportNameKey(root, session)).is_none() {
-            return;
-        }
         let (sender, claim) = (self.get_sender(session), self.create_claim(session, &key, 0));
         let mut barrier =
             Box::new(Message::new(sender, root, String::new(), Value::null(), Default::default()));

@@ -142,6 +142,7 @@ impl Kernel {
         };
         if let Action::Call { message, .. } | Action::Send(message) = &mut action {
             message.payer = Payer::Client(principal.client);
+            self.check_weak_imports(message)?;
         }
         let action = self.apply_quotas(session, &id, chained, action)?;
         let action = self.apply_admission(context, session, &id, action)?;

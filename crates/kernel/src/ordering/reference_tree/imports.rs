@@ -3,7 +3,7 @@
 //! An import is the only reference that no other shard has sent. The requests are volatile: their clients
 //! resend them after a failover.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
 
 use vatwork_types::{
     ComponentId,
@@ -18,9 +18,15 @@ use crate::{Kernel, session::ImportRequest};
 const MAX_WAITING_COUNT: usize = 1024;
 const RETRY_DELAY_MS: u32 = 1000;
 
-/// Each component has a `Join` in transit.
+const MAX_DISSOLVED_COUNT: usize = 1024;
+
 #[derive(Default)]
-pub(super) struct WaitingImports(BTreeMap<ComponentId, VecDeque<ImportRequest>>);
+pub(super) struct WaitingImports {
+    /// Each component has a `Join` in transit.
+    requests: BTreeMap<ComponentId, VecDeque<ImportRequest>>,
+    /// Some components whose home has answered a `Join` without an introduction.
+    dissolved_components: BTreeSet<ComponentId>,
+}
 
 impl Kernel {
     /// Returns whether this shard is in the tree of `component`. If not, resumes `request` once it is.
@@ -37,7 +43,7 @@ impl Kernel {
             return true;
         }
         let requests =
-            self.ordering.reference_trees.waiting_imports.0.entry(component).or_default();
+            self.ordering.reference_trees.waiting_imports.requests.entry(component).or_default();
         requests.push_back(request);
         if requests.len() == 1 {
             self.send_tree_change(component.shard, component, TreeChange::Join);
@@ -57,14 +63,37 @@ impl Kernel {
         }
     }
 
+    /// Returns whether this shard may send to `component`. If not, asks for an introduction.
+    pub(crate) fn rejoin_reference_tree(&mut self, component: ComponentId) -> bool {
+        if component.shard == self.shard || self.find_local_holder(component).is_some() || self.has_tree_node(component) {
+            return true;
+        }
+        let imports = &mut self.ordering.reference_trees.waiting_imports;
+        if imports.dissolved_components.contains(&component) {
+            return true;
+        }
+        if let Entry::Vacant(entry) = imports.requests.entry(component) {
+            entry.insert(VecDeque::new());
+            self.send_tree_change(component.shard, component, TreeChange::Join);
+        }
+        false
+    }
+
     pub(super) fn resume_waiting_imports(&mut self, component: ComponentId) {
-        let requests = self.ordering.reference_trees.waiting_imports.0.remove(&component);
+        if !self.has_tree_node(component) {
+            let components = &mut self.ordering.reference_trees.waiting_imports.dissolved_components;
+            if components.len() == MAX_DISSOLVED_COUNT {
+                components.clear();
+            }
+            components.insert(component);
+        }
+        let requests = self.ordering.reference_trees.waiting_imports.requests.remove(&component);
         requests.into_iter().flatten().for_each(|request| self.resume_import(request));
     }
 
     /// The `Join` items of an earlier registration round have no effect.
     pub(super) fn repeat_joins(&mut self) {
-        let components = self.ordering.reference_trees.waiting_imports.0.keys();
+        let components = self.ordering.reference_trees.waiting_imports.requests.keys();
         for component in Vec::from_iter(components.copied()) {
             self.send_tree_change(component.shard, component, TreeChange::Join);
         }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a shard that holds a reference to a live component, or whose message to it has yet to
 //! arrive, is reachable from the home through `children` and the `Leave` items in transit. The only
-//! exception is a component that is older than an unfinished [registration].
+//! exceptions are [weak imports](weak_imports), and a component that is older than an unfinished [registration].
 //!
 //! A shard counts a peer as its child, and introduces it, before it sends it a reference. The pair is then
 //! *open*: the peer stays in the tree, so further references cost nothing. A shard [leaves](review) once it
@@ -11,6 +11,7 @@
 mod imports;
 pub mod registration;
 mod review;
+pub mod weak_imports;
 
 use std::collections::{BTreeMap, BTreeSet};
 

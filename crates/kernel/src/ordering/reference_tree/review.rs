@@ -9,13 +9,14 @@ use std::{collections::BTreeSet, time::Duration};
 use rustc_hash::FxHashMap;
 use vatwork_types::{ComponentId, MonotonicTime, ShardId};
 
+use super::weak_imports::is_weak_import;
 use crate::{
     Kernel,
     identity::Identity,
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         KeyRange,
-        schema::{ImportNameKey, TreeNodeKey},
+        schema::{ImportNameKey, SessionKey, TreeNodeKey},
     },
     tuning::STEP_TIME_NS,
 };
@@ -230,11 +231,19 @@ impl Kernel {
         } else if self.store.has_counted_references(component) {
             return Progress::Change;
         } else if let Some(range) = ranges.last_mut() {
-            if !self.store.scan_bounded_page::<ImportNameKey>(range, 1).is_empty() {
-                return Progress::Change;
-            }
+            let import = self.store.scan_bounded_page::<ImportNameKey>(range, 1).pop();
             ranges.pop_if(|range| range.is_empty());
-            Progress::Change
+            match import {
+                Some((ImportNameKey(identity, holder), _)) => {
+                    if !holder.is_session()
+                        || !is_weak_import(identity, holder, self.store.get(SessionKey(holder)))
+                    {
+                        return Progress::Change;
+                    }
+                    Progress::Scan
+                }
+                None => Progress::Change,
+            }
         } else {
             self.leave_tree(component);
             return Progress::Change;

@@ -177,6 +177,62 @@ fn sessionless_repeat_is_sent_to_the_shard_of_its_result_while_that_is_stored() 
     client.audit_state();
 }
 
+/// Returns a component of shard 2 that has served `KEY` in shard 3 and runs in shard 4, and that call's session.
+fn leave_key_in_former_host(client: &mut Client) -> (Spawned, Process, Slot) {
+    let (service, component) = spawn_component(client, 2);
+    client.move_component(service.admin, 3).unwrap();
+    let (mut process, root) =
+        open_with_root(client, 3, &format_sessionless_key(component), component);
+    assert_eq!(process.run_command(client, KEY, create_call(root, "add", 1)), create_total(1));
+    client.move_component(service.admin, 4).unwrap();
+    client.run_until_idle_for(TREE_IDLE_TIME);
+    client.audit_state();
+    (service, process, root)
+}
+
+#[test]
+fn sessionless_key_in_an_unavailable_former_host_stops_no_timer_and_no_move() {
+    let mut client = Client::new(4);
+    let (service, mut process, root) = leave_key_in_former_host(&mut client);
+    client.broken_links.extend([1, 2, 4].into_iter().flat_map(|peer| [(3, peer), (peer, 3)]));
+    client.call_method::<()>(service.root, "set_timers", [1000]);
+    client.run_for(Duration::from_millis(100));
+    assert_eq!(client.get_statistics(4).notification_count, 1);
+    client.move_component(service.admin, 2).unwrap();
+    assert_eq!(process.run_command(&mut client, KEY, create_call(root, "add", 1)), create_total(1));
+}
+
+#[test]
+fn new_sessionless_command_in_a_former_host_is_refused_until_that_has_joined_the_tree_again() {
+    for (is_argument, is_terminated) in [(false, false), (true, false), (false, true)] {
+        let mut client = Client::new(4);
+        let (service, mut process, root) = leave_key_in_former_host(&mut client);
+        let (_, holder) = spawn_component(&mut client, 3);
+        let command = match is_argument {
+            true => create_call(process.import_root(&mut client, holder), "keep", root),
+            false => create_call(root, "add", 1),
+        };
+        if is_terminated {
+            let arguments = TerminateArguments { reason: "test".into() };
+            client.call_method::<()>(service.admin, TERMINATE, arguments);
+        }
+        client.broken_links.insert((3, 2));
+        for _ in 0..2 {
+            let response = process.run_command(&mut client, Some("second"), command.clone());
+            assert!(matches!(response, Response::Refused(RequestError::Overloaded { .. })));
+        }
+        client.broken_links.clear();
+        client.run_for(Duration::from_secs(1));
+        let response = process.run_command(&mut client, Some("second"), command);
+        assert!(
+            matches!(&response, Response::Settled(outcome) if outcome.is_err() == is_terminated),
+            "response={response:?}"
+        );
+        client.run_until_idle_for(TREE_IDLE_TIME);
+        client.audit_state();
+    }
+}
+
 #[test]
 fn home_search_lists_each_component_once_while_they_move_between_its_pages() {
     let mut client = Client::new(2);
