@@ -102,9 +102,11 @@ both were written again: two steady pairs, and a flood in every fifth step. Ever
 | With an automatic move | 271, which began 399. Before: 7 moves in about 250 seeds. |
 | Failed | 2 |
 
-- **Seed 671 missed the progress limit.** The waiting shard had moved nothing. Bodies of up to 100 KB crossed in chunks of 512 bytes, through a window of 250 bytes: one chunk in each round trip of 0.3 s. The windows assumed that no body exceeds the credit,
+- **Seed 671 missed the progress limit,** and later seed 1044, in the same way. The waiting shard had moved nothing. Bodies of up to 100 KB crossed in chunks of 512 bytes, through a window of 250 bytes: one chunk in each round trip of 0.3 s. The windows assumed that no body exceeds the credit,
   as with the default. A body's chunks now count as less than two credits together. A longer limit or smaller bodies would have weakened the test instead.
 - **Seed 386 refused a true item.** A destination introduced the replacement of its lost source with a held route, which named that shard as the host. A member ignores a held route, so it is no longer validated. No directed test has that schedule.
+
+Placement is on by default, so a run without `--moves` can have a move too, as 1 seed with a backup token showed. The recorder now tolerates a repeated log record from the first committed route on.
 
 Half of all runs now also vary each machine's load, so that nodes switch the pipeline depth at 60%, and the batching of the spare voter's appends at 25%. A host without work takes no reading,
 so a loaded machine also gets an unrelated request every 100 ms. A long run crosses each threshold about 55 times. Steal time is not simulated.

@@ -235,8 +235,12 @@ impl Simulation {
     }
 
     fn find_unfinished_move(&self) -> Option<String> {
-        let Workload { cluster, scenario, .. } = &self.workload;
-        scenario.has_moves().then(|| audit_reference_counts(cluster).unfinished_moves.pop())?
+        let Workload { cluster, modules, .. } = &self.workload;
+        modules
+            .recorder
+            .borrow()
+            .has_moves
+            .then(|| audit_reference_counts(cluster).unfinished_moves.pop())?
     }
 
     fn record_statistics(&mut self) {

@@ -92,7 +92,6 @@ fn run_clusters(seed: u64, options: RunOptions) -> RunReport {
         scenario.add_moves(&mut random, options.has_automatic_moves);
     }
     let modules = Modules::new(random.random(), scenario.program.clone());
-    modules.recorder.borrow_mut().has_moves = scenario.has_moves();
     modules.recorder.borrow_mut().has_streams = options.has_streams;
     let mut first =
         Simulation::new(random.random(), scenario, modules.clone(), MonotonicTime::default());

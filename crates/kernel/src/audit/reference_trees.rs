@@ -60,7 +60,8 @@ pub(super) fn check_reference_trees(
             auditor.check_node(shard, component, &node)
         });
         visit_rows(reader, |ImportNameKey(identity, holder), _| {
-            let session = holder.is_session().then(|| read_row(reader, SessionKey(holder))).flatten();
+            let session =
+                holder.is_session().then(|| read_row(reader, SessionKey(holder))).flatten();
             if let Some(owner) = identity.get_receiver()
                 && !is_weak_import(identity, holder, session.as_ref())
             {

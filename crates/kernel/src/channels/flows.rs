@@ -241,7 +241,11 @@ impl Kernel {
         let body_bytes: u64 = item.iter_bodies().map(|body| u64::from(body.byte_count)).sum();
         let byte_count = get_item_bytes(item).saturating_sub(body_bytes);
         let capacity = (kind, kind.get_capacity_bytes(self.config.flow_credit_bytes));
-        self.channels.get_link_mut(flow.peer).reserve_bytes(capacity, share, byte_count.div_ceil(divisor));
+        self.channels.get_link_mut(flow.peer).reserve_bytes(
+            capacity,
+            share,
+            byte_count.div_ceil(divisor),
+        );
         self.append_item(flow.peer, item, flow.precedes_proof().then_some(flow.sender));
         if let Some(message) = item.get_message() {
             self.await_remote_charge(flow.peer, message);

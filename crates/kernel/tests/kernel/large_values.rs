@@ -316,3 +316,17 @@ fn each_body_is_sent_once_while_its_flow_waits_seconds_for_a_turn() {
         assert_eq!(count_bodies(&client), 0);
     }
 }
+
+#[test]
+fn round_trips_of_a_body_that_exceeds_the_credit_do_not_grow_with_its_size() {
+    let [small_count, large_count] = [10_000, 100_000].map(|byte_count| {
+        let mut config = KernelConfig { flow_credit_bytes: 1000, ..KernelConfig::default() };
+        config.body_sharing.chunk_bytes = 512;
+        let mut client = Client::with_config(2, config);
+        let root = client.spawn_service(2).root;
+        client.run_until_idle();
+        let request_id = client.submit_command(create_call(root, "echo", "x".repeat(byte_count)));
+        client.run_until(|cluster| cluster.find_final_response(request_id).is_some())
+    });
+    assert!(large_count <= 2 * small_count, "small_count={small_count} large_count={large_count}");
+}

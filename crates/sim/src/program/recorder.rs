@@ -3,8 +3,12 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 use vatwork_abi::{Event, LocalName, Syscall, SyscallResult, Value};
 use vatwork_checker::{Actor, Version};
+use vatwork_types::state::{Write, WriteSet};
 
 use super::{Marker, Step};
+
+/// The table in which a move commits its hold.
+const ROUTES_TAG: u8 = 70;
 
 /// One delivery that ran to its end.
 #[derive(Clone, Debug)]
@@ -37,7 +41,7 @@ impl Execution {
 pub struct Recorder {
     /// Once set, no guest causes its own suspension.
     pub are_faults_stopped: bool,
-    /// A move writes the markers in its component's log again.
+    /// A move has begun, as automatic placement can in any run. It writes the markers in its component's log again.
     pub has_moves: bool,
     /// Each execution appends an event.
     pub has_streams: bool,
@@ -92,6 +96,14 @@ impl Recorder {
 
     /// Returns the executions that the committed `write_set` holds, in order.
     pub fn take_executions(&mut self, write_set: &[u8]) -> Vec<Execution> {
+        WriteSet::visit_writes(write_set, |write| {
+            self.has_moves |= matches!(
+                write,
+                Write::Put { key: [ROUTES_TAG, ..], .. }
+                    | Write::Insert { key: [ROUTES_TAG, ..], .. }
+            );
+        })
+        .expect("a committed write set is well-formed");
         let mut indexes: Vec<_> = Marker::EXECUTION
             .find_ids(write_set)
             .filter(|index| *index >= self.first_own_index)

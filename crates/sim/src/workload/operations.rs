@@ -259,7 +259,9 @@ impl Workload {
     /// Makes the first component of each pair send to the second, which automatic placement then moves to it.
     fn send_steady_traffic(&mut self, session: Actor) {
         let mut roots = Vec::from_iter(self.sessions[&session].names.iter().filter_map(|name| {
-            let Identity::Root(owner) = self.model.get_identity(session, *name) else { return None };
+            let Identity::Root(owner) = self.model.get_identity(session, *name) else {
+                return None;
+            };
             (!self.model.components[&owner].is_termination_requested).then_some((owner, *name))
         }));
         roots.sort_unstable();

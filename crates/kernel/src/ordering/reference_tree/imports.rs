@@ -65,7 +65,10 @@ impl Kernel {
 
     /// Returns whether this shard may send to `component`. If not, asks for an introduction.
     pub(crate) fn rejoin_reference_tree(&mut self, component: ComponentId) -> bool {
-        if component.shard == self.shard || self.find_local_holder(component).is_some() || self.has_tree_node(component) {
+        if component.shard == self.shard
+            || self.find_local_holder(component).is_some()
+            || self.has_tree_node(component)
+        {
             return true;
         }
         let imports = &mut self.ordering.reference_trees.waiting_imports;
@@ -81,7 +84,8 @@ impl Kernel {
 
     pub(super) fn resume_waiting_imports(&mut self, component: ComponentId) {
         if !self.has_tree_node(component) {
-            let components = &mut self.ordering.reference_trees.waiting_imports.dissolved_components;
+            let components =
+                &mut self.ordering.reference_trees.waiting_imports.dissolved_components;
             if components.len() == MAX_DISSOLVED_COUNT {
                 components.clear();
             }
