@@ -158,6 +158,7 @@ open bugs.
 - [Batching a retry storm, and pacing it with one window](design/storm-batching.md)
 - [A profile of the hub during its retry storm](design/storm-profile.md)
 - [Consumers of streams: cursors, pages and grants](design/stream-cursors.md)
+- [Streams are stored in the home shard, and positions name a leader's epoch](design/streams.md)
 - [Strict arguments: the decoder refuses what the type would lose](design/strict-arguments.md)
 - [Ending an incarnation: lifetimes in names, and a sweeper that only reads](design/sweeper.md)
 - [Pacing the log's syncs](design/sync-pacing.md)

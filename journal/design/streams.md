@@ -40,7 +40,8 @@ each epoch that appended. A restore needs no bookkeeping, and a position survive
 random one of 2²⁸ numbers, so another cluster's positions are refused too.
 
 A replacement keeps the stale replica's events, which may be their only copy. A position at their end would stay valid, and skip the lost events silently.
-So the replacement spends one sequence number on a *gap*, at which each reader gets an error once.
+So the replacement spends one sequence number on a *gap*, at which each reader gets an error once. So does the home of a component
+that is lost with another shard, because its last events may have been in transit.
 
 ## Limits
 
@@ -72,5 +73,4 @@ So the replacement spends one sequence number on a *gap*, at which each reader g
 
 ## Not solved
 
-- When a moved component's *host* is replaced, its events in transit are lost, and the home's partition has no gap for them.
-- Two tables only grow: by one row for each leadership that appends, and one for each name whose events have expired.
+Two tables only grow: by one row for each leadership that appends, and one for each name whose events have expired.

@@ -170,7 +170,8 @@ impl Kernel {
             self.forced_recovery = None;
             self.start_generation(nonce);
             if is_replacement {
-                self.record_stream_gap();
+                let epoch = self.store.get_header().epoch;
+                self.record_stream_gap(epoch);
             }
         } else if recovery.query_time <= now {
             recovery.query_time = now + self.config.retransmit_timeout;

@@ -122,7 +122,7 @@ pub enum StreamError {
     )]
     Expired { resume: StreamPosition },
     #[error(
-        "events after the position may have been lost when the shard was replaced; the later ones \
+        "events after the position may have been lost when a shard was replaced; the later ones \
          follow position={resume}"
     )]
     Lost { resume: StreamPosition },

@@ -68,6 +68,7 @@ impl Kernel {
         let holder = self.get_holder_id(component);
         if self.store.find_collected_exit(holder).is_none() {
             *self.store.get_slot(LostComponentKey(component)) = Some(());
+            self.record_stream_gap(self.names.get_epoch());
             self.settle_promise(PromiseId::from_monitored(component), Err(create_loss_rejection()));
         }
         self.dissolve_reference_tree(component);

@@ -28,7 +28,7 @@ pub struct Partition {
     pub(super) gaps: Vec<Gap>,
 }
 
-/// A sequence number that stands for the events which a replacement of the shard may have lost.
+/// Sequence numbers that stand for the events which may have been lost with this shard, or with a component's host.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Gap {
     pub before: StreamPosition,
@@ -74,11 +74,14 @@ impl Kernel {
         position
     }
 
-    /// Call it in the batch that proposes the first epoch of a replacement.
-    pub(crate) fn record_stream_gap(&mut self) {
-        let (before, epoch) = (self.get_partition().end, self.store.get_header().epoch);
+    /// `epoch` is the one in use, or in a replacement the first, which the same batch proposes.
+    pub(crate) fn record_stream_gap(&mut self, epoch: u64) {
+        let before = self.get_partition_mut().end;
         let after = self.allocate_position(Epoch(epoch));
-        self.get_partition_mut().gaps.push(Gap { before, after });
+        let gaps = &mut self.get_partition_mut().gaps;
+        let before = gaps.pop_if(|gap| gap.after == before).map_or(before, |gap| gap.before);
+        gaps.push(Gap { before, after });
+        self.wake_waiters(|_| true);
     }
 
     pub(super) fn check_position(&mut self, position: StreamPosition) -> Result<(), StreamError> {

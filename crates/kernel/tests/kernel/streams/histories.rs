@@ -143,3 +143,29 @@ fn replacement_keeps_the_stale_events_and_reports_the_gap_after_them() {
     assert_eq!(read_numbers(&mut client, 3, new_read).unwrap().0, [0_u64; 0]);
     client.audit_state();
 }
+
+#[test]
+fn home_reports_one_gap_for_the_components_that_are_lost_with_their_host() {
+    let mut client = Client::new(3);
+    let producers = [(); 2].map(|()| spawn_producer(&mut client, 2));
+    for producer in producers {
+        client.move_component(producer.admin, 3).unwrap();
+    }
+    append_trades(&mut client, producers[0].root, &[1]);
+    client.run_until_idle();
+    let end = read_trades(&mut client, 2).1;
+    client.broken_links.insert((3, 2));
+    append_trades(&mut client, producers[0].root, &[2]);
+    client.force_recovery(3, Default::default());
+    client.broken_links.clear();
+    client.run_until(|cluster| cluster.list_lost_shards().contains(&ShardId(3)));
+    let waiter = send_read(&mut client, 2, StreamRead { max_wait_ms: 9000, ..create_read(end) });
+    client.run_round();
+    replace_shard(&mut client);
+
+    assert!(matches!(wait_for_page(&mut client, waiter), Err(StreamError::Lost { .. })));
+    let Err(StreamError::Lost { resume }) = read_page(&mut client, 2, create_read(end)) else {
+        panic!("the gap was not reported");
+    };
+    assert_eq!(read_numbers(&mut client, 2, create_read(resume)), Ok((Vec::new(), resume)));
+}
