@@ -22,7 +22,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
-STREAM_PATH = "streams/bench-lifecycle/read"
+STREAM_PATH = "/v1/streams/bench-lifecycle/read"
 DEPOSIT = {"cash": 1 << 50, "shares": 1 << 44}
 MAX_LOSS_S = 5
 MAX_OUTAGE_S = 300
@@ -39,7 +39,7 @@ class Api:
         self.binary, self.config_path, self.token = binary, config_path, token or config["token"]
         self._tls_context = ssl.create_default_context(cadata=config["ca_certificate"])
         self._endpoints = itertools.cycle(config["endpoints"])
-        self._thread = threading.local()
+        self._connection: http.client.HTTPSConnection | None = None
 
     def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         command = [str(self.binary), *arguments, "--config", str(self.config_path), "--json"]
@@ -51,35 +51,35 @@ class Api:
             raise RuntimeError(f"{arguments} failed: {result.stderr}")
         return json.loads(result.stdout)
 
-    def send_request(self, path: str, body: object, key: str | None = None) -> tuple[int, Any]:
-        """Repeats the request until a node answers it."""
-        headers = {"Authorization": f"Bearer {self.token}"} | ({"Idempotency-Key": key} if key else {})
+    def send_read(self, **options: object) -> tuple[int, Any]:
+        """Repeats the read of the stream until a node answers it."""
+        headers = {"Authorization": f"Bearer {self.token}"}
         deadline = time.monotonic() + TIMEOUT_S
         while time.monotonic() < deadline:
-            connection = getattr(self._thread, "connection", None) or http.client.HTTPSConnection(
+            connection = self._connection or http.client.HTTPSConnection(
                 next(self._endpoints), timeout=10, context=self._tls_context
             )
-            self._thread.connection = None
+            self._connection = None
             try:
-                connection.request("POST", f"/v1/{path}", json.dumps(body), headers)
+                connection.request("POST", STREAM_PATH, json.dumps(options), headers)
                 response = connection.getresponse()
                 document = json.loads(response.read())
-                self._thread.connection = connection
+                self._connection = connection
                 if response.status not in (429, 503):
                     return response.status, document
             except (OSError, http.client.HTTPException):
                 connection.close()
             time.sleep(POLL_INTERVAL_S)
-        raise TimeoutError(f"no node has answered path={path} within {TIMEOUT_S} s")
+        raise TimeoutError(f"no node has answered a read within {TIMEOUT_S} s")
 
-    def request_json(self, path: str, body: object, key: str | None = None) -> Any:
-        status, document = self.send_request(path, body, key)
+    def read_page(self, **options: object) -> Any:
+        status, document = self.send_read(**options)
         if status != 200:
-            raise RuntimeError(f"path={path} returned status={status}: {document}")
+            raise RuntimeError(f"a read of the stream returned status={status}: {document}")
         return document
 
     def read_report(self, component: str) -> Any:
-        return self.request_json(f"components/{component}/call/get_report", {})["result"]
+        return self.query_json("call", component, "get_report")
 
 
 def write_atomically(path: Path, document: object) -> None:
@@ -100,7 +100,7 @@ class Ledger:
 
     def consume_page(self, api: Api, *, max_time_us: float = float("inf"), **options: object) -> bool:
         """Returns whether no event is left. Events after `max_time_us` do not raise `newest_event_time_us`."""
-        page = api.request_json(STREAM_PATH, {"cursor": self.cursor, **options})
+        page = api.read_page(cursor=self.cursor, **options)
         for event in page["events"]:
             trade = event["body"]
             buyer, seller = (self.accounts.setdefault(str(trade[party]), [0, 0, 0]) for party in ("buyer", "seller"))
@@ -119,12 +119,12 @@ def watch_cluster(operator: Api, ledger: Ledger, path: Path) -> None:
     """Keeps a record of what the backup lacks: the newest cursor and names, and when the cluster last answered."""
     names: dict[str, list[int]] = {}
     while True:
-        cursor = operator.request_json(STREAM_PATH, {"start": "end"})["cursor"]
+        cursor = operator.read_page(start="end")["cursor"]
+        write_atomically(path, {"unix_time_s": time.time(), "cursor": cursor, "names": names})
         if component := ledger.last_buyer:
             names.pop(component, None)
             names[component] = operator.read_report(component)["names"]["highest"]
             names = dict(list(names.items())[-MAX_NAME_SAMPLE_COUNT:])
-        write_atomically(path, {"unix_time_s": time.time(), "cursor": cursor, "names": names})
         time.sleep(POLL_INTERVAL_S)
 
 
@@ -144,14 +144,14 @@ def settle_trade(operator: Api, hub: str, buyer: int) -> None:
     trade_id, seller = time.time_ns() % (1 << 53), 0 if buyer else 1
     terms = {"trade_id": trade_id, "cash": 100, "shares": 1, "timeout_ms": 30_000, "is_confirmed": True, "memo": ""}
     arguments = {"buyer": buyer, "seller": seller, "terms": terms | {"parties": [buyer, seller]}}
-    if not operator.request_json(f"components/{hub}/call/start_trade", arguments, key=str(trade_id))["result"]:
+    if not operator.query_json("call", hub, "start_trade", json.dumps(arguments)):
         raise RuntimeError(f"the restored cluster has refunded trade={trade_id}")
 
 
 def wait_for_final_reports(operator: Api, accounts: list[str], hubs: list[str]) -> dict[str, Any]:
     """Returns the accounts' reports once each trade's two proofs have arrived, or at the timeout."""
     deadline = time.monotonic() + TIMEOUT_S
-    with ThreadPoolExecutor(32) as executor:
+    with ThreadPoolExecutor(8) as executor:
         while True:
             trade_count = sum(operator.read_report(hub)["trade_count"] for hub in hubs)
             reports = dict(zip(accounts, executor.map(operator.read_report, accounts), strict=True))
@@ -221,7 +221,7 @@ def check_restore(operator: Api, directory: Path) -> dict[str, Any]:
     for component, (lost_epoch, _) in newest["names"].items():
         if int((highest := reports[component]["names"]["highest"])[0]) <= int(lost_epoch):
             violations.append(f"name: component={component} got name={highest} after lost_epoch={lost_epoch}")
-    status, answer = consumer.send_request(STREAM_PATH, {"cursor": newest["cursor"]})
+    status, answer = consumer.send_read(cursor=newest["cursor"])
     if answer.get("error", {}).get("kind") != "cursor_invalidated":
         violations.append(f"cursor: one beyond the backup got status={status}: {str(answer)[:300]}")
     if (recount := operator.run_command("recount")).returncode != 0:

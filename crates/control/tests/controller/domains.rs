@@ -21,13 +21,17 @@ fn create_sites(node_counts: &[usize], shard_count: u32, replica_count: u32) -> 
 fn set_primary_domain(fixture: &mut Fixture, domain: Option<&str>) -> Response {
     let domain = domain.map(str::to_owned);
     let response = fixture.execute_request(ControlRequest::SetPrimaryDomain { domain });
-    // A change of a leader is no move, so `complete_moves` does not wait for it.
+    wait_for_convergence(fixture);
+    response
+}
+
+/// A change of a leader is no move, so `complete_moves` does not wait for it.
+fn wait_for_convergence(fixture: &mut Fixture) {
     let mut version = 0;
     while std::mem::replace(&mut version, fixture.map.version) != fixture.map.version {
         assert!(version < 5000, "the placement does not converge");
         fixture.complete_moves();
     }
-    response
 }
 
 fn count_primary_replicas(map: &ClusterMap, placement: &ShardPlacement) -> usize {
@@ -135,4 +139,27 @@ fn unknown_primary_domain_is_refused_and_keeps_the_setting() {
     }
     fixture.replace_leader();
     assert_eq!(fixture.map.primary_domain.as_deref(), Some("2"));
+}
+
+#[test]
+fn placement_converges_during_and_after_the_loss_of_a_domain_in_uneven_clusters() {
+    for number in 0..240 {
+        let node_counts = [2 + number % 4, 1 + number / 4 % 3, 1 + number / 12 % 4];
+        let (replica_count, lost_domain) = (1 + number as u32 / 48, (number / 5 % 3).to_string());
+        let mut fixture = Fixture::new(create_sites(&node_counts, 12, replica_count));
+        set_primary_domain(&mut fixture, Some(&(number / 7 % 3).to_string()));
+        let mut lost_nodes = fixture.map.nodes.clone();
+        lost_nodes.retain(|node, row| row.failure_domain == lost_domain && *node != NodeId(1));
+        lost_nodes.keys().for_each(|&node| fixture.report_unreachable(node, false));
+        fixture.run_for(Duration::from_secs(25));
+        wait_for_convergence(&mut fixture);
+        lost_nodes.keys().for_each(|&node| fixture.send_report(node, |_| {}));
+        wait_for_convergence(&mut fixture);
+
+        let map = &fixture.map;
+        let mut leaders = map.shards.values().map(|placement| placement.preferred_leader);
+        assert!(leaders.all(|node| map.is_in_primary_domain(node)), "number={number}");
+        let is_tolerable = map.can_tolerate_domain_loss(replica_count as usize);
+        assert!(!is_tolerable || map.find_critical_domains().is_empty(), "number={number}");
+    }
 }
