@@ -58,3 +58,11 @@ The planner's tests place 80 shards on 80 nodes: each of the 26 primary nodes le
 | The first version let a starved leader choose among the followers that were healthy enough. That threshold starts at 0%, so the distant followers, which had not stalled at all, always qualified first. | It chooses the follower first, and then waits for the threshold. |
 
 The failure detector already added the round trip to its 100 ms, and caused no election in a steady state.
+
+## The loss of the only site
+
+`scripts/audit site-loss` kills three nodes under `bench lifecycle --stream` at 500 trades a second and 500 accounts, and restores the continuous backup into a new cluster.
+On one busy machine, four seeds lost 0.8, 1.2, 1.2 and 2.0 s of commits, and settled their first trade 2.1 to 4.3 s after the loss. The funds, the ledger, the names and the recount were correct each time.
+The loss is measured from the newest restored event to the last answer of the cluster, which is polled about five times a second.
+
+In that benchmark the buyer's account appends the event. The contract is the commit point, but it would append one event in its life, so no reordering could be detected.
