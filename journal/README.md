@@ -33,6 +33,7 @@ open bugs.
 - [Separating a component's identity from its location](design/component-location.md)
 - [Listings and rollouts without exit records](design/component-search.md)
 - [What a connection can make a node hold](design/connection-budgets.md)
+- [The directory of a continuous backup](design/continuous-backup.md)
 - [Five voters for the control group](design/control-voters.md)
 - [The kernel's cost of a trade](design/cost-of-a-trade.md)
 - [The cost of flushes and reference trees at 80 shards](design/cost-of-flushes.md)

@@ -21,6 +21,8 @@ pub enum Progress<'a> {
     Restarted(&'a anyhow::Error),
     /// The shard's stale replica, which is the only source of this report, is about to be deleted.
     Replacing(ShardId, &'a LossReport),
+    /// A restore begins with a directory's cut of this time, which its repetition must select too.
+    Selected { unix_time_us: u64 },
 }
 
 #[derive(Debug, thiserror::Error)]

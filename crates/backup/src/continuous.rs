@@ -183,7 +183,8 @@ impl<'a> ContinuousBackup<'a> {
 
     /// Runs one background job at a time, and deletes files only between two jobs.
     fn maintain_files(&mut self) -> Result<()> {
-        self.handle_damage(self.writer.check_file_sizes())?;
+        let result = self.writer.check_file_sizes();
+        self.handle_damage(result)?;
         if let Some(mut job) = self.job.take_if(|job| job.is_finished()) {
             self.verification_time = Instant::now();
             self.handle_damage(job.join_thread().context("cannot merge its files"))?;
@@ -265,5 +266,16 @@ impl Drop for JobThread {
     fn drop(&mut self) {
         self.is_cancelled.store(true, Relaxed);
         let _ = self.join_thread();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn encodings_are_pinned() {
+        let mut pins = vatwork_pins::Pins::default();
+        pins.add_stored::<crate::directory::Head>("head");
+        pins.add_stored::<super::ResumeState>("resume state");
+        pins.assert_pinned("backup_directory");
     }
 }

@@ -83,6 +83,9 @@ pub async fn restore_backup(
         Ok(response) => return Err(Error::from_unexpected_response(response).into()),
         Err(error) => return Err(error),
     };
+    if path.is_dir() {
+        (cluster.report_progress)(Progress::Selected { unix_time_us: archive.unix_time_us });
+    }
     // The original cluster may have created a shard after the backup, so a shard that the archive
     // lacks needs the new generation too.
     let shards = create_shards(&restore, generation, &header.shards).await?;

@@ -155,6 +155,11 @@ impl ClusterDirectory {
         let earlier_nodes = Vec::from_iter((1..predecessor.get_next_node_id()?.0).map(NodeId));
         let identity = authority.export_identity(&earlier_nodes)?;
         let authority_id = predecessor.get_authority_id(&cluster)?;
+        let key_path = self.0.join(CA_KEY_FILE);
+        ensure!(
+            !key_path.exists() || read_text_file(&key_path)? == identity.private_key,
+            "file={key_path:?} holds the key of another authority"
+        );
         write_private_files(&self.0, &[])?;
         for node in earlier_nodes {
             replace_file(&self.0, &format!("{REVOCATION_FILE_PREFIX}{node}"), "")?;

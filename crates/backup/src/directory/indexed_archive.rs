@@ -15,6 +15,7 @@ use vatwork_types::{
     state::{Write, WriteSet},
 };
 
+use super::CancellationCheck;
 use crate::archive::{ArchiveReader, Header, RecordPosition};
 
 /// Reads from `offset` on, and leaves the file's own position alone.
@@ -40,7 +41,7 @@ pub struct IndexedArchive {
 
 impl IndexedArchive {
     /// Verifies the whole `file`.
-    pub fn new(file: File, check_cancellation: &dyn Fn() -> Result<()>) -> Result<Self> {
+    pub fn new(file: File, check_cancellation: &CancellationCheck) -> Result<Self> {
         let (mut reader, header) =
             ArchiveReader::open(BufReader::new(FileTail { file: &file, offset: 0 }))?;
         let (mut positions, mut position) = (BTreeMap::<_, Vec<_>>::new(), reader.get_position());

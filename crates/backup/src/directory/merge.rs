@@ -12,7 +12,11 @@ use vatwork_types::{
     state::{Write, WriteSet},
 };
 
-use super::indexed_archive::{Effect, GroupCursor, IndexedArchive, SharedWrite};
+use super::{
+    CancellationCheck,
+    indexed_archive::{Effect, GroupCursor, IndexedArchive, SharedWrite},
+    sorted_changes::SortedChanges,
+};
 use crate::archive::{ArchiveWriter, Header};
 
 pub const CHUNK_BYTES: usize = 64 << 10;
@@ -21,10 +25,10 @@ const INTERLEAVED_GROUP_COUNT: usize = 64;
 
 /// Writes the archive that has `header`.
 pub fn merge_archives<W: io::Write>(
-    (base, changes): (&IndexedArchive, &IndexedArchive),
+    (base, changes): (&IndexedArchive, &SortedChanges),
     header: Header,
     output: W,
-    check_cancellation: &dyn Fn() -> Result<()>,
+    check_cancellation: &CancellationCheck,
 ) -> Result<W> {
     let mut waiting_groups = [ShardId::CONTROL].into_iter().chain(header.shards.clone());
     let mut writer = ArchiveWriter::with_version(output, header, base.version)?;

@@ -29,5 +29,10 @@ mod sorted_changes;
 mod tests;
 mod writer;
 
+#[cfg(test)]
+pub use layout::Head;
 pub use reader::{DirectoryStatus, export_cut, get_directory_status};
 pub use writer::{BackgroundJob, DirectoryWriter, PendingCut};
+
+/// Called between steps of long work, which ends with its error.
+type CancellationCheck = dyn Fn() -> anyhow::Result<()> + Sync;

@@ -14,10 +14,11 @@ use serde::Serialize;
 use vatwork_types::ShardId;
 
 use super::{
+    CancellationCheck,
     indexed_archive::{FileTail, IndexedArchive},
     layout::{CutLocation, Listing, format_changes_name, read_head},
     merge::merge_archives,
-    sorted_changes::ChangeSorter,
+    sorted_changes::SortedChanges,
 };
 use crate::{
     archive::{ArchiveReader, Header},
@@ -145,7 +146,7 @@ impl Snapshot {
     pub fn find_cut(
         &self,
         limit_time_us: Option<u64>,
-        check_cancellation: &dyn Fn() -> Result<()>,
+        check_cancellation: &CancellationCheck,
     ) -> Result<VerifiedCut> {
         let newest_time_us = self.newest_time_us.as_ref().copied().unwrap_or(u64::MAX);
         if let (Some(time_us), Some(&oldest_time_us)) = (limit_time_us, self.bases.keys().next())
@@ -202,24 +203,22 @@ impl Snapshot {
         VerifiedCut { base, base_time_us, header }: VerifiedCut,
         output: W,
         scratch_directory: &Path,
-        check_cancellation: &dyn Fn() -> Result<()>,
+        check_cancellation: &CancellationCheck,
     ) -> Result<W> {
-        let mut sorter = ChangeSorter::new(scratch_directory);
-        let mut add_chunk = |shard, chunk: Bytes| {
-            check_cancellation().and_then(|()| sorter.add_chunk(shard, &chunk))
-        };
         let mut location = self.listing.locate_base(base_time_us);
         let limit_ms = to_milliseconds(header.unix_time_us);
-        while self.read_next_cut(&base, &mut location, limit_ms, &mut add_chunk)?.is_some() {}
+        let changes = SortedChanges::new(scratch_directory, check_cancellation, |add_chunk| {
+            while self.read_next_cut(&base, &mut location, limit_ms, &mut *add_chunk)?.is_some() {}
+            Ok(())
+        })?;
         ensure!(location.time_us == header.unix_time_us, "a change file has been replaced");
-        let changes = sorter.finish(check_cancellation)?;
         merge_archives((&base, &changes), header, output, check_cancellation)
     }
 
     fn index_base(
         &self,
         time_us: u64,
-        check_cancellation: &dyn Fn() -> Result<()>,
+        check_cancellation: &CancellationCheck,
     ) -> Result<IndexedArchive> {
         let read_file = || {
             let base = IndexedArchive::new(self.bases[&time_us].try_clone()?, check_cancellation)?;

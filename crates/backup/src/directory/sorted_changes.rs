@@ -7,22 +7,33 @@ use std::{
     convert::Infallible,
     fs::File,
     io, mem,
+    panic::resume_unwind,
     path::{Path, PathBuf},
+    sync::mpsc::sync_channel,
+    thread,
 };
 
 use anyhow::Result;
+use bytes::Bytes;
 use grenad::{ChunkCreator, CompressionType, MergeFunction, SortAlgorithm, Sorter};
 use vatwork_types::{
     ShardId,
     state::{Write, WriteSet},
 };
 
-use super::{indexed_archive::IndexedArchive, merge::CHUNK_BYTES};
+use super::{
+    CancellationCheck,
+    indexed_archive::{GroupCursor, IndexedArchive},
+    merge::CHUNK_BYTES,
+};
 use crate::archive::{ArchiveWriter, Header};
 
-const RUN_BYTES: usize = 64 << 20;
+/// Each sorts the writes of some of the groups.
+const THREAD_COUNT: usize = 4;
+const MAX_QUEUED_CHUNK_COUNT: usize = 128;
+const RUN_BYTES: usize = 32 << 20;
 /// Each run is an open file. Reaching this count merges them all into one.
-const MAX_RUN_COUNT: usize = 200;
+const MAX_RUN_COUNT: usize = 100;
 const SHARD_BYTES: usize = size_of::<u32>();
 const SEQUENCE_BYTES: usize = size_of::<u64>();
 
@@ -81,7 +92,53 @@ fn create_sorter<F: MergeFunction>(merge: F, directory: &Path) -> Sorter<F, Temp
     builder.build()
 }
 
-pub struct ChangeSorter {
+/// Each group's writes in the order of their first keys. A range deletion among them applies only
+/// to rows from before all writes, and precedes the other write of its start.
+pub struct SortedChanges(Vec<IndexedArchive>);
+
+impl SortedChanges {
+    /// `read_chunks` passes its argument each chunk of writes, in order.
+    pub fn new(
+        scratch_directory: &Path,
+        check_cancellation: &CancellationCheck,
+        read_chunks: impl FnOnce(&mut dyn FnMut(ShardId, Bytes) -> Result<()>) -> Result<()>,
+    ) -> Result<Self> {
+        thread::scope(|scope| {
+            let (mut senders, mut threads) = (Vec::new(), Vec::new());
+            for _ in 0..THREAD_COUNT {
+                let (sender, chunks) = sync_channel::<(ShardId, Bytes)>(MAX_QUEUED_CHUNK_COUNT);
+                senders.push(sender);
+                threads.push(scope.spawn(move || {
+                    let mut sorter = ChangeSorter::new(scratch_directory);
+                    for (shard, chunk) in chunks {
+                        check_cancellation()?;
+                        sorter.add_chunk(shard, &chunk)?;
+                    }
+                    sorter.finish(check_cancellation)
+                }));
+            }
+            let result = read_chunks(&mut |shard, chunk| {
+                Ok(senders[get_thread_index(shard)].send((shard, chunk))?)
+            });
+            drop(senders);
+            // A thread's error is the cause of a failed send.
+            let archives = (threads.into_iter())
+                .map(|thread| thread.join().unwrap_or_else(|payload| resume_unwind(payload)))
+                .collect::<Result<_>>()?;
+            result.map(|()| Self(archives))
+        })
+    }
+
+    pub fn open_group(&self, shard: ShardId) -> Result<GroupCursor<'_>> {
+        self.0[get_thread_index(shard)].open_group(shard)
+    }
+}
+
+fn get_thread_index(shard: ShardId) -> usize {
+    shard.0 as usize % THREAD_COUNT
+}
+
+struct ChangeSorter {
     rows: Sorter<KeepLastWrite, TemporaryFiles>,
     ranges: Sorter<DropCoveredRanges, TemporaryFiles>,
     write_count: u64,
@@ -89,7 +146,7 @@ pub struct ChangeSorter {
 }
 
 impl ChangeSorter {
-    pub fn new(scratch_directory: &Path) -> Self {
+    fn new(scratch_directory: &Path) -> Self {
         Self {
             rows: create_sorter(KeepLastWrite, scratch_directory),
             ranges: create_sorter(DropCoveredRanges, scratch_directory),
@@ -98,7 +155,7 @@ impl ChangeSorter {
         }
     }
 
-    pub fn add_chunk(&mut self, shard: ShardId, chunk: &[u8]) -> Result<()> {
+    fn add_chunk(&mut self, shard: ShardId, chunk: &[u8]) -> Result<()> {
         let mut writes = Vec::new();
         WriteSet::visit_writes(chunk, |write| writes.push(write))?;
         let (mut key, mut entry) = (shard.0.to_be_bytes().to_vec(), Vec::new());
@@ -124,9 +181,7 @@ impl ChangeSorter {
         Ok(())
     }
 
-    /// Returns each group's writes in the order of their first keys. A range deletion among them
-    /// applies only to rows from before all writes, and precedes the other write of its start.
-    pub fn finish(self, check_cancellation: &dyn Fn() -> Result<()>) -> Result<IndexedArchive> {
+    fn finish(self, check_cancellation: &CancellationCheck) -> Result<IndexedArchive> {
         let file = tempfile::tempfile_in(&self.scratch_directory)?;
         let writer = ArchiveWriter::new(file, Header::default())?;
         let mut output =

@@ -81,7 +81,7 @@ impl Model {
         };
         let mut image_groups = BTreeSet::new();
         if self.random.random_ratio(1, 6) {
-            let shard = ShardId(self.random.random_range(0..4));
+            let shard = ShardId(*[0, 1, 4, 5].choose(&mut self.random).unwrap());
             state.insert(shard, Rows::new());
             image_groups.insert(shard);
         }
@@ -358,6 +358,28 @@ fn damage_never_gives_a_wrong_cut_and_the_error_names_an_intact_one() {
         model.assert_cut(damaged.path(), Some(time_us), time_us);
     }
     assert!(refusal_count >= 9, "refusal_count={refusal_count}");
+}
+
+#[test]
+fn writer_notices_a_file_that_vanishes_and_a_directory_that_is_replaced() {
+    let (parent, mut model) = (TempDir::new().unwrap(), Model::new(1));
+    let path = parent.path().join("backup");
+    let mut writer = open_writer(&path, Duration::ZERO);
+    writer.policy.min_merged_bytes = 0;
+    let times_us = Vec::from_iter((0..4).map(|_| model.commit_cut(&mut writer)));
+    writer.check_file_sizes().unwrap();
+    fs::remove_file(path.join(format!("{}.changes", times_us[0]))).unwrap();
+    let error = writer.check_file_sizes().unwrap_err();
+    writer.handle_damage(error).unwrap();
+    let time_us = model.commit_cut(&mut writer);
+    model.assert_cut(&path, None, time_us);
+
+    let (cut, ..) = model.write_cut(&writer);
+    fs::rename(&path, parent.path().join("moved")).unwrap();
+    let mut other_model = Model::new(2);
+    let time_us = other_model.commit_cut(&mut open_writer(&path, LONG_RETENTION));
+    assert!(writer.commit_cut(cut, Vec::new()).unwrap_err().to_string().contains("moved"));
+    other_model.assert_cut(&path, None, time_us);
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! Commits cuts to a directory.
 
 use std::{
-    collections::BTreeSet,
-    fs::{self, DirBuilder, File, TryLockError},
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, DirBuilder, File, Permissions, TryLockError},
     io::{self, BufWriter, Seek, SeekFrom},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -19,6 +19,7 @@ use vatwork_types::{
 };
 
 use super::{
+    CancellationCheck,
     layout::{
         CutLocation, HEAD_FILE, Head, LOCK_FILE, Listing, PARTIAL_FILE_PREFIX, format_base_name,
         format_changes_name, read_head, write_head,
@@ -35,7 +36,9 @@ const MIN_CUT_INTERVAL_US: u64 = 1000;
 /// After an error from [`Self::commit_cut`], the directory must be opened again.
 pub struct DirectoryWriter {
     path: PathBuf,
-    _lock: File,
+    lock: File,
+    /// The least size of each file that this writer has seen and not deleted.
+    known_sizes: BTreeMap<PathBuf, u64>,
     head: Option<Head>,
     /// The next cut must hold every row, because no intact files lead to the last one.
     needs_base: bool,
@@ -81,6 +84,8 @@ impl DirectoryWriter {
         }
         let listing = Listing::read_directory(&path)?;
         if !listing.has_head && listing.bases.is_empty() && listing.changes.is_empty() {
+            // Another user may own the directory. Its files are private anyway.
+            let _ = fs::set_permissions(&path, Permissions::from_mode(0o700));
             sync_file(&File::open(path.parent().unwrap_or(&path))?)?;
             replace_head(&path, None)?;
         }
@@ -92,7 +97,14 @@ impl DirectoryWriter {
         );
         let retention_us = retention.as_micros().try_into().unwrap_or(u64::MAX);
         let policy = RetentionPolicy { retention_us, min_merged_bytes: MIN_MERGED_BYTES };
-        Ok(Self { path, _lock: lock, needs_base: head.is_none(), head, policy })
+        Ok(Self {
+            path,
+            lock,
+            known_sizes: BTreeMap::new(),
+            needs_base: head.is_none(),
+            head,
+            policy,
+        })
     }
 
     /// The time of the newest cut, and the `resume_state` that was committed with it.
@@ -122,10 +134,10 @@ impl DirectoryWriter {
     }
 
     /// Deletes what an earlier writer has not committed. Precedes the first cut.
-    pub fn discard_uncommitted_files(&self) -> Result<()> {
+    pub fn discard_uncommitted_files(&mut self) -> Result<()> {
         // The earlier writer may have been killed before it synced the replacement of `head`.
         sync_file(&File::open(&self.path)?)?;
-        let listing = Listing::read_directory(&self.path)?;
+        let listing = self.list_files()?;
         let newest_time_us = self.get_newest_cut().map_or(0, |(time_us, _)| time_us);
         let later_files = listing
             .bases
@@ -158,7 +170,7 @@ impl DirectoryWriter {
             return Ok(PendingCut { writer, time_us, target: CutTarget::Base(path) });
         };
         // Readers prefer a file that is named after the previous cut, even one of a failed attempt.
-        let listing = Listing::read_directory(&self.path)?;
+        let listing = self.list_files()?;
         let is_new_file = listing.changes.contains_key(&previous.time_us)
             || !listing.changes.contains_key(&previous.file_time_us)
             || self.policy.needs_new_change_file(&listing, previous);
@@ -183,6 +195,7 @@ impl DirectoryWriter {
         let PendingCut { writer, time_us, target } = cut;
         let mut file = writer.finish()?.into_inner().map_err(io::IntoInnerError::into_error)?;
         sync_file(&file)?;
+        self.check_lock()?;
         let (file_time_us, offset) = match target {
             CutTarget::Base(path) => {
                 path.persist(self.path.join(format_base_name(time_us, 0)))?;
@@ -201,30 +214,50 @@ impl DirectoryWriter {
         Ok(time_us)
     }
 
-    /// Fails if a file of the newest cut is missing or too short. Reads no file.
-    pub fn check_file_sizes(&self) -> Result<()> {
-        let Some(Head { cut, .. }) = self.head.as_ref().filter(|_| !self.needs_base) else {
-            return Ok(());
-        };
-        let listing = Listing::read_directory(&self.path)?;
-        let byte_count = listing.changes.get(&cut.file_time_us).map_or(0, |file| file.byte_count);
-        match listing.bases.is_empty() || byte_count < cut.offset {
-            true => self.verify_newest_cut(),
-            false => Ok(()),
-        }
+    /// Verifies the newest cut if a file has vanished or shrunk since the previous call.
+    pub fn check_file_sizes(&mut self) -> Result<()> {
+        let listing = self.list_files()?;
+        let files = listing.bases.into_values().chain(listing.changes.into_values());
+        let mut sizes = BTreeMap::from_iter(files.map(|file| (file.path, file.byte_count)));
+        let Some(Head { cut, .. }) = &self.head else { return Ok(()) };
+        let last_path = self.path.join(format_changes_name(cut.file_time_us));
+        self.known_sizes.extend((cut.offset > 0).then(|| (last_path.clone(), cut.offset)));
+        let has_loss = self.known_sizes.iter().any(|(path, size)| sizes.get(path) < Some(size));
+        // The next attempt truncates what a failed one has appended.
+        sizes.remove(&last_path);
+        sizes.remove(&self.path.join(format_changes_name(cut.time_us)));
+        self.known_sizes = sizes;
+        if has_loss && !self.needs_base { self.verify_newest_cut() } else { Ok(()) }
     }
 
     /// Must not run while a merge does, whose new base may not be durable yet.
-    pub fn delete_obsolete_files(&self) -> Result<()> {
+    pub fn delete_obsolete_files(&mut self) -> Result<()> {
         let Some((newest_time_us, _)) = self.get_newest_cut() else { return Ok(()) };
-        let listing = Listing::read_directory(&self.path)?;
-        let paths = self.policy.list_obsolete_files(&listing, newest_time_us);
-        Ok(paths.into_iter().try_for_each(fs::remove_file)?)
+        for path in self.policy.list_obsolete_files(&self.list_files()?, newest_time_us) {
+            self.known_sizes.remove(path);
+            fs::remove_file(path)?;
+        }
+        Ok(())
+    }
+
+    fn list_files(&self) -> Result<Listing> {
+        self.check_lock()?;
+        Ok(Listing::read_directory(&self.path)?)
+    }
+
+    /// Fails if the path no longer leads to the locked directory, so another writer may be using it.
+    fn check_lock(&self) -> Result<()> {
+        let locked_inode = self.lock.metadata()?.ino();
+        ensure!(
+            self.path.join(LOCK_FILE).metadata().is_ok_and(|file| file.ino() == locked_inode),
+            "it or its file \"lock\" has been moved or deleted"
+        );
+        Ok(())
     }
 
     /// `None` unless `must_verify` or a merge is due. Cuts can be committed while the job runs.
     pub fn plan_job(&self, must_verify: bool) -> Result<Option<BackgroundJob>> {
-        let is_merge = self.policy.needs_merge(&Listing::read_directory(&self.path)?);
+        let is_merge = self.policy.needs_merge(&self.list_files()?);
         let head = self.head.as_ref().filter(|_| !self.needs_base && (is_merge || must_verify));
         Ok(head.map(|head| BackgroundJob { path: self.path.clone(), cut: head.cut, is_merge }))
     }
@@ -238,7 +271,7 @@ pub struct BackgroundJob {
 }
 
 impl BackgroundJob {
-    pub fn run(self, check_cancellation: &dyn Fn() -> Result<()>) -> Result<()> {
+    pub fn run(self, check_cancellation: &CancellationCheck) -> Result<()> {
         let snapshot = Snapshot::open(&self.path)?;
         let cut = snapshot.find_cut(Some(self.cut.time_us), check_cancellation)?;
         if !self.is_merge || cut.base_time_us == self.cut.time_us {

@@ -269,6 +269,10 @@ fn run_transfer<T>(
             spinner.suspend(|| eprintln!("Replacing shard {shard}, which loses {components}"));
         }
         Progress::Replacing(..) => {}
+        Progress::Selected { unix_time_us } => spinner.suspend(|| {
+            let time = format_time(unix_time_us);
+            eprintln!("Loading a cut. If this is interrupted, repeat it with --at {time}");
+        }),
     };
     let request_timeout = Duration::from_secs(connection.timeout);
     connection.run_without_timeout(async |operator| {

@@ -254,7 +254,7 @@ async fn backup_restarts_and_restore_resumes_after_every_node_crashes() {
     let report_progress = &|progress: Progress<'_>| match progress {
         Progress::Transferred(_) if !has_crashed.replace(true) => crash_all_nodes(&source),
         Progress::Transferred(_) => {}
-        Progress::Replacing(..) => {}
+        Progress::Replacing(..) | Progress::Selected { .. } => {}
         Progress::Restarted(_) => restart_count.update(|count| count + 1),
     };
     let (operator, path) = (&Operator::new(&source.connect().await), source.get_path("retried"));
