@@ -5,6 +5,8 @@ the message nor its effect. A backup needs a consistent cut, and an exchange can
 
 ## Taking the cut
 
+[Scheduled cuts](scheduled-cuts.md) have since replaced the hold and the two captures of the control group.
+
 | Option | Outcome |
 |---|---|
 | Pause all shards, then take snapshots | Reasoned only. Every caller would wait for the slowest shard. |
@@ -119,8 +121,8 @@ checkpoints on disk, which were not built.
 
 ## Details as of 0.4
 
-Every shard and the control group must be available. If the capture takes too long, a leader changes during it, a node stops before
-its rows are read, or a name or a rollout's state changes or a shard or rollout is added around the cut, the backup starts again; after ten attempts it fails and leaves no file.
+Every shard and the control group must be available. If a leader learns of the cut too late or changes at its instant, a node stops before
+its rows are read, or a shard is added around the cut, the backup starts again; after ten attempts it fails and leaves no file.
 For an hour, attempts that a stopped node ends while their rows are read do not count, so the backup outlasts a rolling restart.
 It fails at once while a restore or a replacement is unfinished, or a forced shard does not serve. A leader holds at most
-eight cuts of each token, and drops one that is unused for 60 s.
+eight images of each token, and drops one that is unused for 60 s.

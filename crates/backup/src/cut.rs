@@ -15,7 +15,7 @@ use vatwork_kernel::{CutChecker, CutError};
 use vatwork_types::{
     ShardId,
     backup::{
-        BackupRequest, BackupResponse, CutId, CutStep, GroupCapture, MAX_HOLD_DURATION,
+        BackupRequest, BackupResponse, CutId, CutStep, CutWindow, GroupCapture, MAX_HOLD_DURATION,
         decode_chunk,
     },
     clock_offsets::ClockOffsets,
@@ -30,9 +30,11 @@ const MAX_DRIFT_PPM: u32 = 500;
 /// One round trip may have met a stall, which would lengthen the hold.
 const MIN_SAMPLE_COUNT: u32 = 3;
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(60);
-/// How far ahead a cut is scheduled at first. It outlasts a noisy machine's usual stalls.
+/// How far ahead a cut is scheduled, beyond a round trip. It outlasts a noisy machine's usual stalls.
 const LEAD_TIME: Duration = Duration::from_millis(300);
 const MAX_LEAD_TIME: Duration = Duration::from_secs(2);
+/// A longer lead time does not avoid a change of leader, so it grows only after this many failures.
+const MAX_QUICK_FAILURE_COUNT: u32 = 6;
 /// An image that is not released by then expires instead.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -137,6 +139,16 @@ impl LeaderClocks {
         }
     }
 
+    /// The request for a capture must reach every leader within this time.
+    fn choose_lead_time(&self, failure_count: u32) -> Duration {
+        let (offsets, now) = (self.offsets.borrow(), self.origin.elapsed());
+        let boot_ids = self.boot_ids.borrow();
+        let windows = boot_ids.values().filter_map(|&boot_id| offsets.find_window(boot_id, now));
+        let round_trip_time = windows.map(CutWindow::get_duration).max().unwrap_or_default();
+        let factor = 1 + failure_count.saturating_sub(MAX_QUICK_FAILURE_COUNT);
+        (round_trip_time + LEAD_TIME.saturating_mul(factor)).min(MAX_LEAD_TIME)
+    }
+
     /// Returns the process that is believed to lead `shard`, once its clock has enough samples.
     async fn sample_clock(&self, cluster: Cluster<'_>, shard: ShardId) -> Result<u64> {
         for _ in 0..4 * MIN_SAMPLE_COUNT {
@@ -190,8 +202,7 @@ impl<'a> Cut<'a> {
         }))
         .await?;
 
-        // One failure is usually a change of leader, which a longer lead time would not have avoided.
-        let lead_time = LEAD_TIME.saturating_mul(plan.failure_count.max(1)).min(MAX_LEAD_TIME);
+        let lead_time = clocks.choose_lead_time(plan.failure_count);
         let time = clocks.origin.elapsed() + lead_time;
         let unix_time_us = get_unix_time_us() + lead_time.as_micros() as u64;
         let captures = RefCell::new(BTreeMap::new());

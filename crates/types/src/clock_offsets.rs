@@ -14,7 +14,10 @@ struct Offset {
     min_us: i128,
     max_us: i128,
     local_time: Duration,
+    /// Overlapping round trips count once, because they meet the same stall.
     sample_count: u32,
+    /// When the last round trip that has counted ended.
+    counted_time: Duration,
 }
 
 /// Local times are durations since any fixed origin.
@@ -56,6 +59,7 @@ impl ClockOffsets {
             max_us: get_offset_us(send_time) + drift_us,
             local_time: receive_time,
             sample_count: 1,
+            counted_time: receive_time,
         };
         let mut is_consistent = true;
         if let Some(&earlier) = self.offsets.get(&reading.boot_id) {
@@ -64,7 +68,10 @@ impl ClockOffsets {
             if is_consistent {
                 offset.min_us = offset.min_us.max(earlier.min_us);
                 offset.max_us = offset.max_us.min(earlier.max_us);
-                offset.sample_count = earlier.sample_count.saturating_add(1);
+                (offset.sample_count, offset.counted_time) = match send_time < earlier.counted_time {
+                    true => (earlier.sample_count, earlier.counted_time),
+                    false => (earlier.sample_count.saturating_add(1), receive_time),
+                };
             }
         }
         self.offsets.insert(reading.boot_id, offset);
@@ -114,6 +121,15 @@ mod tests {
             let window = offsets.find_window(1, Duration::from_secs(1)).unwrap();
             assert!((window.earliest_us..=window.latest_us).contains(&read_clock(1_000_000)));
             assert!(window.get_duration() < Duration::from_millis(2), "window={window:?}");
+        }
+    }
+
+    #[test]
+    fn overlapping_round_trips_count_as_one_sample() {
+        let mut offsets = ClockOffsets::new(500);
+        for (sample, sample_count) in [([0, 5, 10], 1), ([1, 6, 11], 1), ([10, 15, 20], 2)] {
+            assert!(add_sample(&mut offsets, sample));
+            assert_eq!(offsets.get_sample_count(1), sample_count);
         }
     }
 

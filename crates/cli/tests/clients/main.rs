@@ -4,6 +4,7 @@ mod access;
 mod backup;
 mod bench;
 mod certificates;
+mod change_feed;
 mod cluster_commands;
 mod component_commands;
 mod continuous_backup;

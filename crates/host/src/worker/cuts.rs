@@ -191,7 +191,7 @@ impl Cuts {
             return Err(RequestError::Invalid { message });
         }
         if earliest < now || self.missed_cuts.contains(&id) {
-            let message = format!("the leader of shard={shard} learned of the cut too late");
+            let message = format!("the leader of shard={shard} changed or stalled at the cut");
             return Err(RequestError::NotFound { message });
         }
         if !has_image {
