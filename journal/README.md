@@ -25,6 +25,7 @@ open bugs.
 - [One budget for the row caches](design/cache-budget.md)
 - [Judging canaries by their methods](design/canary-analysis.md)
 - [No call runs after an unread refusal](design/chains-of-calls.md)
+- [The change feed of a continuous backup](design/change-feed.md)
 - [The changes of 0.3, and what each cost](design/changes-of-0.3.md)
 - [Coalescing a client's frames](design/client-coalescing.md)
 - [How the client resends and cleans up](design/client-resending.md)
@@ -127,6 +128,7 @@ open bugs.
 - [The roofline of one message](design/roofline.md)
 - [Halving the hub's cost for one waiter](design/row-pipeline.md)
 - [Scaling to 80 machines and 360 nodes](design/scaling-out.md)
+- [Scheduled cuts](design/scheduled-cuts.md)
 - [One scheduler](design/scheduler.md)
 - [Scrubbing, and repairing only what is damaged](design/scrub-and-repair.md)
 - [The shape of the SDK and the testkit](design/sdk-design.md)

@@ -68,7 +68,8 @@ impl ClockOffsets {
             if is_consistent {
                 offset.min_us = offset.min_us.max(earlier.min_us);
                 offset.max_us = offset.max_us.min(earlier.max_us);
-                (offset.sample_count, offset.counted_time) = match send_time < earlier.counted_time {
+                (offset.sample_count, offset.counted_time) = match send_time < earlier.counted_time
+                {
                     true => (earlier.sample_count, earlier.counted_time),
                     false => (earlier.sample_count.saturating_add(1), receive_time),
                 };
