@@ -70,6 +70,7 @@ that is lost with another shard, because its last events may have been in transi
 | 3 local nodes with 80 shards, 8 producers, 30,000 events/s of 100 bytes | The rate was held. Against the same calls without events, the nodes together used 4.7, −1.7 and 11.2 µs of CPU for each event: the machine's load of 130 on 32 cores hides the cost. |
 | One Python consumer of those 390,000 events | 75,000 events/s, without a gap or a repetition. |
 | 45 MB/s into one shard that retains 32 MiB, on tmpfs | At most 32.2 MiB in eight samples. |
+| The simulator's `--streams --moves`, 600 seeds, and 300 with `--partial-data-loss` | No wrong event among 106,000, with 421 rewinds. Two seeds met the quota in a migration that appended, which the model did not expect. One found that a discarded image left its postponed garbage queued. |
 
 ## Not solved
 

@@ -36,6 +36,8 @@ impl Kernel {
         let route = Route { state: RouteState::Held, ..self.store.routes.get_route(component) };
         self.store.set_route(component, route);
         self.moves.stopped.remove(&self.get_holder_id(component));
+        // The import has postponed the component's garbage.
+        self.reexamine_stored_garbage();
         self.report_loss(component);
     }
 

@@ -220,3 +220,30 @@ fn concurrent_exports_leave_no_message_to_a_promise_behind() {
     client.run_until_idle();
     assert_eq!(client.call_method::<u64>(target.root, "add", 0), 4);
 }
+
+/// The objects lose their last reference while their rows travel, so the destination postpones freeing them.
+#[test]
+fn discarded_image_leaves_no_postponed_garbage() {
+    let mut has_postponed_garbage = false;
+    for round_count in 0..60 {
+        let config = KernelConfig { flow_credit_bytes: 2000, ..KernelConfig::default() };
+        let mut client = Client::with_config(3, config);
+        let (service, holder) = (client.spawn_service(2), client.spawn_service(3).root);
+        let objects: Vec<Slot> =
+            client.call_method(service.root, "create", ("durable", 200, None::<Slot>));
+        client.call_method::<()>(holder, "keep", &objects);
+        client.discard_all_results();
+        client.run_command(Command::Release { names: objects.iter().map(|slot| slot.0).collect() });
+        client.run_until_idle();
+        client.submit_move(service.admin, 3, 60_000);
+        (0..round_count).for_each(|_| client.run_round());
+        client.force_recovery(2, Default::default());
+        client.call_method::<()>(holder, "clear", ());
+        client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
+        client.run_for(Duration::from_millis(200));
+        has_postponed_garbage |= client.get_statistics(3).pending_sweep_count > 0;
+        crate::lost_shards::replace_shard(&mut client);
+        assert_eq!(client.get_statistics(3).pending_sweep_count, 0, "round_count={round_count}");
+    }
+    assert!(has_postponed_garbage);
+}

@@ -50,7 +50,10 @@ pub(super) fn run_guest(
     let mut program =
         Program { modules, guest, random, names, reasons, depth, version, state, syscalls };
     program.load_root(&event)?;
-    if modules.recorder.borrow().has_streams {
+    // The model expects that a migration adds no bytes, and so never meets the quota.
+    let may_grow =
+        modules.config.storage_quota_bytes.is_none() || !matches!(event, Event::Migration { .. });
+    if modules.recorder.borrow().has_streams && may_grow {
         let event = to_record((program.state.component, program.guest.execution_id));
         program.run_syscall(Syscall::AppendEvent { stream: STREAM.into(), event })?;
     }
