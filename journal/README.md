@@ -105,6 +105,7 @@ open bugs.
 - [Performance of releases 0.1 to 0.3](design/performance-up-to-0.3.md)
 - [Placement and distribution of the cluster map](design/placement-and-map-distribution.md)
 - [Planted bugs](design/planted-bugs.md)
+- [Independent check of release 0.4's promises](design/promise-check-0.4.md)
 - [Cycles of promises](design/promise-cycles.md)
 - [Ordering termination proofs by flushes](design/proof-flushes.md)
 - [What delays a call during a storm at 80 shards](design/quiet-upgrades.md)

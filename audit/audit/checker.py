@@ -24,6 +24,7 @@ class Entry(NamedTuple):
     detail: str
     incarnation: int
     version: int
+    generation: int = 0  # Only escrows log it.
 
 
 class Checker:

@@ -18,6 +18,11 @@ MODULES = {
     "bulk_writer": ("bulk_writer.rs", ""),
     "restorable": ("restorable.rs", ""),
     "tree_node": ("tree_node.rs", ""),
+    "escrow_v1": ("trading.rs", ""),
+    "escrow_v2": ("trading.rs", "v2"),
+    "escrow_v3": ("trading.rs", "defective"),
+    "contract_v1": ("trading.rs", "contract"),
+    "contract_v2": ("trading.rs", "contract,v2"),
 }
 # Every scenario can use these. They build with the SDK of every release.
 COMMON_MODULES = ("recorder_v1", "recorder_v2", "stressor", "stressor_v2")

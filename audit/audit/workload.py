@@ -70,6 +70,7 @@ class Workload:
             await self.http.send_expecting_success(path, {"name": name, "peer": roots[name]}, f"{root['$ref']}-{name}")
 
     def start_clients(self, *, has_upgrades: bool = True, has_sessions: bool = True) -> None:
+        self._is_stopping = False
         for name in self.shards:
             self._start_task(self._run_http_client(name, "keyed-a", interval_s=0.04))
             self._start_task(self._run_http_client(name, "keyed-b", interval_s=0.15))
