@@ -195,6 +195,9 @@ pub struct ArchivedToken {
 pub enum BackupResponse {
     Chunk(Bytes),
     Generation(u32),
+    /// Reserved: the answer of releases up to 0.3 to `ObsoleteResume`.
+    #[serde(rename = "Holder")]
+    ObsoleteHolder(NodeId),
     Captured(Box<GroupCapture>),
     Clock(ClockReading),
     MissingEntries,
