@@ -1,3 +1,4 @@
+# test: manual --after-eviction
 # test: fail
 # test: fail --move
 # known issue: Hangs and crashes
@@ -8,6 +9,7 @@
 """The outage of a former host must not stop an ordered timer, or with `--move` a move.
 
 The home and the host stay available. The control makes no HTTP call in the former host.
+With `--after-eviction`, only the key's session remains there, which must stop nothing.
 """
 
 import sys
@@ -18,6 +20,8 @@ from support import IS_CONTROL, Cluster, build_module, run_reproduction, wait_un
 TIMEOUT_S = 10
 # A former host without a reference leaves the component's reference tree within about 12 s.
 TREE_IDLE_S = 20
+# A node evicts an idle target within this time.
+EVICTION_S = 240
 
 
 def reproduce() -> tuple[bool, str]:
@@ -38,7 +42,7 @@ def reproduce() -> tuple[bool, str]:
         status, body = cluster.send_http(nodes[0], "/v1/components/escrow/call/get_events", key="key-1")
         assert status == 200, f"{status=} {body=}"
     assert move_escrow(host).exit_code == 0
-    time.sleep(TREE_IDLE_S)
+    time.sleep(TREE_IDLE_S + EVICTION_S * ("--after-eviction" in sys.argv))
     cluster.stop_node(nodes[former_host])
 
     if "--move" in sys.argv:
