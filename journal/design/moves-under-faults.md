@@ -106,6 +106,9 @@ both were written again: two steady pairs, and a flood in every fifth step. Ever
   as with the default. A body's chunks now count as less than two credits together. A longer limit or smaller bodies would have weakened the test instead.
 - **Seed 386 refused a true item.** A destination introduced the replacement of its lost source with a held route, which named that shard as the host. A member ignores a held route, so it is no longer validated. No directed test has that schedule.
 
+Seed 1445 of `--moves` showed a gap in the model. A keyed call ran once, its result expired after 3 s, and its first resend then came from a clock that had jumped back. The target rightly refused it with an unknown outcome.
+The model now accepts that refusal, but only after the retention.
+
 Placement is on by default, so a run without `--moves` can have a move too, as 1 seed with a backup token showed. The recorder now tolerates a repeated log record from the first committed route on.
 
 Half of all runs now also vary each machine's load, so that nodes switch the pipeline depth at 60%, and the batching of the spare voter's appends at 25%. A host without work takes no reading,

@@ -26,7 +26,7 @@ impl Workload {
         }
     }
 
-    fn check_expiry_time(&self, subject: &str, elapsed: Duration) {
+    pub(super) fn check_expiry_time(&self, subject: &str, elapsed: Duration) {
         let max_rate_percent = 100 + self.scenario.timing.max_clock_drift_percent as u32;
         let timeout = Duration::from_secs(self.scenario.idle_timeout_s.into());
         assert!(

@@ -64,6 +64,15 @@ impl Workload {
             }
             let session = self.get_session(actor);
             session.last_served_time = session.last_served_time.max(request.start_time);
+            // The target refuses a resend after the result's expiry if a wall clock says that it is not yet due.
+            if let (Response::Refused(error @ RequestError::Conflict { .. }), Some(operation)) =
+                (&response, &request.submission)
+                && matches!(operation, SessionOperation::Submit { id: CommandId::Key(_), .. })
+                && error.is_outcome_unknown()
+            {
+                tracing::info!(actor, "a resend outlived its key's result");
+                return self.check_expiry_time("key", latency);
+            }
         }
         self.check_response(request, response);
     }
