@@ -99,7 +99,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [events, cursor, has_more, unavailable_partitions, reset_partitions]
+                required: [events, cursor, has_more, unavailable_partitions, reset_partitions, withheld_unix_time_us]
                 properties:
                   events:
                     type: array
@@ -120,6 +120,7 @@ paths:
                   has_more: { type: boolean }
                   unavailable_partitions: { type: array, items: { type: integer } }
                   reset_partitions: { type: array, items: { type: integer }, description: Where the cursor has skipped expired events or was rewound. }
+                  withheld_unix_time_us: { type: [integer, "null"], format: int64, description: The time of the oldest event that only_backed_up withholds. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/sessions:

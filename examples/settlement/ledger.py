@@ -5,8 +5,11 @@ Usage: python ledger.py LEDGER_FILE BANK_FILE
 
 import sqlite3
 import sys
+import time
 
 from vatwork import Client, StreamEvent
+
+MAX_WITHHELD_AGE_S = 10
 
 
 class MockBank:
@@ -42,6 +45,10 @@ class Ledger:
         (cursor,) = self.database.execute("SELECT cursor FROM progress").fetchone()
         # A restore of the newest cut keeps these events, so it contradicts no payment.
         page = client.read_stream("settlement", cursor, only_backed_up=True, wait_s=1)
+        if page.withheld_unix_time_us is not None:
+            age_s = time.time() - page.withheld_unix_time_us / 1e6
+            if age_s > MAX_WITHHELD_AGE_S:
+                print(f"warning: the backup lacks an event of {age_s=:.0f}", file=sys.stderr)
         # The balances and the cursor commit together, so a crash repeats the whole page.
         with self.database:
             # The comparison keeps a second process from applying the same page.

@@ -53,6 +53,15 @@ shard 2. When that returns, it refuses position 3, and the consumer gets `cursor
 `Grant::Consumer` has streams and roots, because a payer reads events and reports back. The token history records only the roots. Sessions hold references, so roots can only grow, but the cluster
 stores nothing for a reader, so a rotation can change streams freely. The kernel refuses every read that the gateway has not marked as granted.
 
+## Withheld events
+
+Without a running backup, `only_backed_up` returned empty pages that equalled those of a quiet stream. A flag would be set in almost every page of a busy stream, and the
+backup's own lag needs the control group. So each partition reports the time of its first withheld event, at the cost of one more chunk read, and a page has the
+oldest. A waiting read skips partitions that have a poll, so the poll keeps that time. An append does not end such a poll, which delays the first report by up to 10 s.
+
+`end` with `only_backed_up` first meant the end of the backed-up part, so that no restore could invalidate the cursor. But a consumer that started before the first backup
+then got the whole history, and would have paid it. It is now the real end. A restore before the next cut invalidates that cursor, with the usual error.
+
 ## Measurements
 
 Five nodes and 80 shards with three replicas on one machine, in `tmpfs`, at a load average of 65 to 235 on 32 cores. Times are therefore upper bounds. One consumer read 1,000,000 events of

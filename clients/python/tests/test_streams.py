@@ -36,6 +36,16 @@ def test_event_has_its_origin_and_a_stable_id(cluster, client):
     assert counts == [0, 2]
 
 
+def test_page_has_the_time_of_the_oldest_withheld_event(cluster, client):
+    name = cluster.deploy_component("event_source")
+    cursor = client.read_stream("numbers", start="end").cursor
+    assert client.read_stream("numbers", cursor, only_backed_up=True).withheld_unix_time_us is None
+    append_events(cluster, name, 1)
+    (event,) = client.read_stream("numbers", cursor).events
+    page = client.read_stream("numbers", cursor, only_backed_up=True)
+    assert (page.events, page.withheld_unix_time_us) == ([], event.unix_time_us)
+
+
 def test_cancelled_asynchronous_read_loses_no_event(cluster, client):
     name = cluster.deploy_component("event_source")
 

@@ -41,7 +41,7 @@ pub enum StreamStart {
     After(StreamPosition),
     /// At the oldest event that the partition retains.
     Oldest,
-    /// After the newest event, or with `only_backed_up` after the newest one that is backed up.
+    /// After the newest event, even if it is not backed up.
     Newest,
 }
 
@@ -105,6 +105,8 @@ pub struct StreamPage {
     pub is_at_end: bool,
     /// The shard's present generation, which changes whenever its history may have been rewound.
     pub generation: u32,
+    /// With `only_backed_up` and `is_at_end`: the time of the stream's first event that is not backed up.
+    pub withheld_unix_time_us: Option<u64>,
 }
 
 /// Why a read cannot continue at its position. Repeating it gives an error again.

@@ -55,6 +55,8 @@ class StreamPage:
     """The shards that did not answer. Later pages have their events."""
     reset_partitions: list[int]
     """The shards in which the cursor has skipped expired events or was rewound."""
+    withheld_unix_time_us: int | None = None
+    """The time of the oldest event that `only_backed_up` withholds."""
 
 
 def encode_request(
@@ -111,4 +113,5 @@ def decode_response(response: stream_pb2.ReadStreamResponse) -> StreamPage:
         for event in page.events
     ]
     partitions = (list(page.unavailable_partitions), list(page.reset_partitions))
-    return StreamPage(events, page.cursor, page.has_more, *partitions)
+    withheld_time = page.withheld_unix_time_us if page.HasField("withheld_unix_time_us") else None
+    return StreamPage(events, page.cursor, page.has_more, *partitions, withheld_time)

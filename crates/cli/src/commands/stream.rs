@@ -1,6 +1,6 @@
 //! `vatwork stream`
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use vatwork_client::{StreamEvent, StreamMember, StreamOptions, StreamPage, StreamStart};
@@ -12,6 +12,8 @@ use crate::{
 
 /// How long each read of `--follow` waits for an event, unless `--timeout` is short.
 const FOLLOW_WAIT: Duration = Duration::from_secs(5);
+/// A running continuous backup releases an event sooner than this, so `--follow` then warns.
+const MAX_WITHHELD_AGE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -70,13 +72,22 @@ pub fn run(Command::Read(arguments): Command) -> Result<()> {
         ..StreamOptions::default()
     };
     connection.run_without_timeout(async |operator| {
-        let mut unavailable_partitions = Vec::new();
+        let (mut unavailable_partitions, mut reported_time_us) = (Vec::new(), None);
         loop {
             let read = operator.get_client().read_stream(name, &options);
             let page = connection.apply_timeout(read).await?;
             let is_last = !follow && !page.has_more;
             if is_last || options.cursor.as_ref() != Some(&page.cursor) {
                 print_page(&page, output, is_last || (*follow && !page.events.is_empty()))?;
+            }
+            if let Some(time_us) = page.withheld_unix_time_us
+                && (is_last || is_overdue(time_us))
+                && reported_time_us.replace(time_us) != Some(time_us)
+            {
+                eprintln!(
+                    "warning: events since {} are withheld until `vatwork backup --continuous` holds them",
+                    format_time(time_us)
+                );
             }
             let message = format!(
                 "partitions={} are unavailable, so their events are missing until they return",
@@ -99,6 +110,11 @@ pub fn run(Command::Read(arguments): Command) -> Result<()> {
             }
         }
     })
+}
+
+fn is_overdue(withheld_unix_time_us: u64) -> bool {
+    let time = UNIX_EPOCH + Duration::from_micros(withheld_unix_time_us);
+    time.elapsed().is_ok_and(|age| age > MAX_WITHHELD_AGE)
 }
 
 fn print_page(page: &StreamPage, output: &OutputOptions, prints_cursor: bool) -> Result<()> {

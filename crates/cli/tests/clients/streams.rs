@@ -183,6 +183,16 @@ fn backed_up_read_withholds_events_until_the_continuous_backup_holds_them() {
     append_events(&source, "source", 2);
     let page = source.run_json("stream read numbers --backed-up");
     assert_eq!(list_numbers(&page), [0; 0]);
+    let first_time = source.run_json("stream read numbers")["events"][0]["unix_time_us"].take();
+    assert_eq!(page["withheld_unix_time_us"], first_time);
+    // The second read finds the poll of the first one, and sends no request.
+    let body = json!({"cursor": page["cursor"], "only_backed_up": true, "wait_ms": 300});
+    for _ in 0..2 {
+        let page = HttpClient::new(&source, 1).post_json(READ_PATH, body.clone(), 200);
+        assert_eq!(page["withheld_unix_time_us"], first_time);
+    }
+    let output = source.create_command("stream read numbers --backed-up").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("are withheld until"));
     let path = source.get_path("archive");
     let mut backup = source.create_command(&format!("backup {path} --continuous")).spawn().unwrap();
     let body = json!({"cursor": page["cursor"], "only_backed_up": true, "wait_ms": 60_000});
@@ -192,6 +202,7 @@ fn backed_up_read_withholds_events_until_the_continuous_backup_holds_them() {
     backup.wait().unwrap();
     let page: Value = serde_json::from_str(&text).unwrap();
     assert_eq!(list_numbers(&page), [0, 1]);
+    assert_eq!(page["withheld_unix_time_us"], Value::Null);
     append_events(&source, "source", 1);
     let command = format!("stream read numbers --cursor {}", page["cursor"].as_str().unwrap());
     assert_eq!(list_numbers(&source.run_json(&format!("{command} --backed-up"))), [0; 0]);
@@ -200,6 +211,17 @@ fn backed_up_read_withholds_events_until_the_continuous_backup_holds_them() {
     target.run(&format!("restore {path}"));
     append_events(&target, "source", 2);
     assert_eq!(list_numbers(&target.run_json(&command)), [2, 3]);
+}
+
+#[test]
+fn backed_up_read_from_the_end_skips_the_events_that_no_backup_holds_yet() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy source event_source.wasm");
+    append_events(&cluster, "source", 2);
+    let cursor = cluster.run_json("stream read numbers --backed-up --from-end")["cursor"].take();
+    append_events(&cluster, "source", 1);
+    let command = format!("stream read numbers --cursor {}", cursor.as_str().unwrap());
+    assert_eq!(list_numbers(&cluster.run_json(&command)), [2]);
 }
 
 #[test]

@@ -117,6 +117,9 @@ pub struct StreamPage {
     pub unavailable_partitions: Vec<ShardId>,
     /// The shards in which the cursor has skipped expired events or was rewound.
     pub reset_partitions: Vec<ShardId>,
+    /// The time of the oldest event that `only_backed_up` withholds. It stays the same while no
+    /// continuous backup runs. A read that waits can learn of such an event 10 s late.
+    pub withheld_unix_time_us: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

@@ -40,8 +40,14 @@ pub(super) const MAX_CONCURRENT_PAGE_COUNT: usize = 16;
 
 pub(super) type PartitionResult = Result<std::result::Result<StreamPage, StreamError>>;
 type SendRead = dyn Fn(ShardId, StreamRead) -> BoxFuture<'static, PartitionResult> + Send + Sync;
-/// Completes when the partition must be read again.
-pub(super) type Poll = Shared<BoxFuture<'static, ()>>;
+
+#[derive(Clone)]
+pub(super) struct Poll {
+    /// Completes when the partition must be read again.
+    pub completion: Shared<BoxFuture<'static, ()>>,
+    /// That of the answer which preceded the poll.
+    pub withheld_unix_time_us: Option<u64>,
+}
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct PollKey {
@@ -143,7 +149,7 @@ impl PartitionRequests {
     }
 
     /// The partition must just have answered that it has no event after the position.
-    pub(super) fn start_poll(&self, key: PollKey) -> Poll {
+    pub(super) fn start_poll(&self, key: PollKey, withheld_unix_time_us: Option<u64>) -> Poll {
         let mut polls = self.polls.lock();
         let poll = polls.entry(key).or_insert_with_key(|key| {
             let read = StreamRead {
@@ -164,7 +170,7 @@ impl PartitionRequests {
                 }
                 polls.lock().remove(&key);
             });
-            task.map(drop).boxed().shared()
+            Poll { completion: task.map(drop).boxed().shared(), withheld_unix_time_us }
         });
         poll.clone()
     }

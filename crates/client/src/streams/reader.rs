@@ -74,7 +74,12 @@ pub(super) async fn read_page(
                 continue;
             }
         }
-        let answered_shards = Vec::from_iter(batches.keys().copied());
+        let withheld_times = BTreeMap::from_iter(
+            batches.iter().map(|(shard, batch)| (*shard, batch.withheld_unix_time_us)),
+        );
+        let polled_times = polls.iter().filter_map(|poll| poll.withheld_unix_time_us);
+        reader.page.withheld_unix_time_us =
+            withheld_times.values().flatten().copied().chain(polled_times).min();
         reader.merge_batches(batches);
         let StreamPage { events, has_more, reset_partitions, .. } = &reader.page;
         if *has_more || !reset_partitions.is_empty() || Instant::now() >= deadline {
@@ -84,9 +89,11 @@ pub(super) async fn read_page(
             sleep_until(deadline.min(start_time + PACING_INTERVAL * due_shards.len() as u32)).await;
             break;
         }
-        uses_polls = !answered_shards.is_empty() || !polls.is_empty();
+        uses_polls = !withheld_times.is_empty() || !polls.is_empty();
         polls.extend(
-            answered_shards.iter().map(|shard| requests.start_poll(reader.get_poll_key(*shard))),
+            withheld_times
+                .into_iter()
+                .map(|(shard, time)| requests.start_poll(reader.get_poll_key(shard), time)),
         );
         wait_for_polls(polls, deadline.min(Instant::now() + RECHECK_INTERVAL)).await;
     }
@@ -96,7 +103,9 @@ pub(super) async fn read_page(
 async fn wait_for_polls(polls: Vec<Poll>, deadline: Instant) {
     match polls.is_empty() {
         true => sleep_until(deadline).await,
-        false => drop(timeout_at(deadline, select_all(polls)).await),
+        false => drop(
+            timeout_at(deadline, select_all(polls.into_iter().map(|poll| poll.completion))).await,
+        ),
     }
 }
 
@@ -106,6 +115,7 @@ struct Batch {
     next: StreamPosition,
     is_at_end: bool,
     generation: u32,
+    withheld_unix_time_us: Option<u64>,
 }
 
 enum Answer {
@@ -225,11 +235,20 @@ impl Reader<'_> {
                         byte_count = byte_count.saturating_sub(
                             page.events.iter().map(|(_, event)| measure_event(event)).sum(),
                         );
-                        let streams::StreamPage { next, is_at_end, generation, .. } = page;
+                        let streams::StreamPage {
+                            next,
+                            is_at_end,
+                            generation,
+                            withheld_unix_time_us,
+                            ..
+                        } = page;
                         let mut events =
                             batches.remove(&shard).map(|batch| batch.events).unwrap_or_default();
                         events.extend(page.events);
-                        batches.insert(shard, Batch { events, next, is_at_end, generation });
+                        batches.insert(
+                            shard,
+                            Batch { events, next, is_at_end, generation, withheld_unix_time_us },
+                        );
                         starts.extend((!is_at_end).then_some((shard, After(next))));
                     }
                     // The next page continues after the batch, and gets this answer again.

@@ -86,6 +86,7 @@ impl State {
             next,
             is_at_end,
             generation,
+            withheld_unix_time_us: None,
         })))
     }
 }

@@ -78,5 +78,6 @@ fn encode_page(page: StreamPage) -> proto::StreamPage {
         has_more: page.has_more,
         unavailable_partitions: page.unavailable_partitions.iter().map(|shard| shard.0).collect(),
         reset_partitions: page.reset_partitions.iter().map(|shard| shard.0).collect(),
+        withheld_unix_time_us: page.withheld_unix_time_us,
     }
 }

@@ -30,7 +30,7 @@ impl Kernel {
         let end = if read.only_backed_up { partition.backed_up_end } else { partition.end };
         let mut start = match read.start {
             StreamStart::Oldest => expired_end,
-            StreamStart::Newest => end,
+            StreamStart::Newest => partition.end,
             StreamStart::After(position) => {
                 self.check_position(position)?;
                 if position.sequence < expired_end.sequence {
@@ -48,7 +48,13 @@ impl Kernel {
                 (true, _) => return Err(StreamError::Lost { resume: gap.after }),
             }
         }
-        Ok(self.collect_events(read, start, end))
+        let mut page = self.collect_events(read, start, end);
+        if read.only_backed_up && page.is_at_end {
+            let first_read = StreamRead { max_event_count: 1, ..read.clone() };
+            let events = self.collect_events(&first_read, page.next, partition.end).events;
+            page.withheld_unix_time_us = events.first().map(|(_, event)| event.unix_time_us);
+        }
+        Ok(page)
     }
 
     /// Returns the first events after `start`, up to and including `end`.
@@ -60,7 +66,13 @@ impl Kernel {
     ) -> StreamPage {
         let next = if end.sequence > start.sequence { end } else { start };
         let generation = self.names.get_generation();
-        let mut page = StreamPage { events: Vec::new(), next, is_at_end: true, generation };
+        let mut page = StreamPage {
+            events: Vec::new(),
+            next,
+            is_at_end: true,
+            generation,
+            withheld_unix_time_us: None,
+        };
         let stream = self.store.get(StreamKey(read.stream.clone()));
         let last_sequence = stream.map_or(0, |stream| stream.last_sequence);
         if start.sequence >= last_sequence.min(end.sequence) {
