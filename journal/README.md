@@ -115,6 +115,7 @@ open bugs.
 - [Recovering from a rolled-back or empty disk](design/recovery-rule.md)
 - [Reference trees and the flush of senders](design/reference-trees.md)
 - [Stored pages of rejections, receipts, and yielding to an overloaded foreground](design/rejection-receipts.md)
+- [The proof of release 0.4 on separate machines](design/release-proof-0.4.md)
 - [A command states its end state](design/repeated-commands.md)
 - [Memory over repeated runs](design/repeated-runs.md)
 - [Growing from one node, and removed nodes](design/replica-count.md)
@@ -167,6 +168,7 @@ open bugs.
 - [Ending an incarnation: lifetimes in names, and a sweeper that only reads](design/sweeper.md)
 - [Pacing the log's syncs](design/sync-pacing.md)
 - [One run on 1,000 machines](design/thousand-machines.md)
+- [1,000 shards and 1,000 nodes in release 0.4](design/thousand-nodes.md)
 - [Timers behind earlier messages](design/timer-order.md)
 - [Timers without a wall clock](design/timers.md)
 - [Release 0.4 against 0.3, on 80 nodes of one machine](design/trading-day-runs.md)

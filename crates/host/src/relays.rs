@@ -181,6 +181,11 @@ impl Relays {
                 Awaited::ProbedRelay(relay) => {
                     self.suspension_ends.insert(relay, now + SUSPENSION_TIME);
                     for peer in self.list_peers_behind(relay) {
+                        // Another relay would have to connect to the whole group, and a slow hub
+                        // would suspect it too. See `journal/design/thousand-nodes.md`.
+                        if self.tree.contains_key(&peer) {
+                            self.suspension_ends.insert(peer, now + SUSPENSION_TIME);
+                        }
                         self.deadlines.remove(&Awaited::Peer(peer));
                         timeouts.push(RelayTimeout::RelayLost { peer });
                     }
@@ -248,5 +253,36 @@ impl Relays {
                 self.tree.extend(children.map(|&peer| (peer, relay)));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs a tick of node 0 as a hub of the nodes 1 to 16, and returns the relay of `peer`.
+    fn choose_relay_after_tick(
+        relays: &mut Relays,
+        now: MonotonicTime,
+        peer: NodeId,
+    ) -> Option<NodeId> {
+        let [batching_interval, round_trip_time, packet_period] = [Duration::ZERO; 3];
+        relays.handle_tick(now, FrameLoad { batching_interval, round_trip_time, packet_period });
+        relays.build_tree(NodeId(0), &Vec::from_iter((1..=16).map(NodeId)), |_| true);
+        relays.choose_relay(now, peer, true).map(|choice| choice.relay)
+    }
+
+    #[test]
+    fn group_of_a_silent_relay_gets_no_other_until_the_suspension_ends() {
+        let (mut relays, mut now) = (Relays::new(RelayPolicy::Always), MonotonicTime(0));
+        assert_eq!(choose_relay_after_tick(&mut relays, now, NodeId(5)), Some(NodeId(1)));
+        for _ in 0..2 {
+            now = now + RELAY_PROBE_DELAY;
+            relays.take_timeouts(now);
+        }
+        assert_eq!(choose_relay_after_tick(&mut relays, now, NodeId(5)), None);
+        assert_eq!(choose_relay_after_tick(&mut relays, now, NodeId(10)), Some(NodeId(6)));
+        let relay = choose_relay_after_tick(&mut relays, now + SUSPENSION_TIME, NodeId(5));
+        assert_eq!(relay, Some(NodeId(1)));
     }
 }

@@ -5,8 +5,9 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use rustls::{
-    CertificateError, ClientConfig, RootCertStore, ServerConfig,
+    CertificateError, ClientConfig, NamedGroup, RootCertStore, ServerConfig,
     client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier},
+    crypto::CryptoProvider,
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::WebPkiClientVerifier,
     version::TLS13,
@@ -38,7 +39,7 @@ impl TlsConfigs {
         let key = read_private_key(key_file)?;
 
         let provider = create_crypto_provider();
-        let mut outbound_peer = ClientConfig::builder_with_provider(provider.clone())
+        let mut outbound_peer = ClientConfig::builder_with_provider(create_dialing_provider())
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())
@@ -190,13 +191,22 @@ fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
 /// Uses *ring*, which builds in seconds. rustls deprecates it only for lacking post-quantum
 /// key exchange.
 #[allow(deprecated)]
-pub fn create_crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
+pub fn create_crypto_provider() -> Arc<CryptoProvider> {
     rustls::crypto::ring::default_provider().into()
+}
+
+/// Offers a peer only X25519. A rustls server chooses P-384 whenever it is offered, which takes most
+/// of a handshake's CPU time. See `journal/design/thousand-nodes.md`.
+fn create_dialing_provider() -> Arc<CryptoProvider> {
+    let mut provider = Arc::unwrap_or_clone(create_crypto_provider());
+    provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+    provider.into()
 }
 
 #[cfg(test)]
 mod tests {
     use rcgen::{BasicConstraints, CertificateParams, IsCa, Issuer, KeyPair};
+    use rustls::{ClientConnection, HandshakeKind, ServerConnection};
 
     use super::*;
 
@@ -229,6 +239,35 @@ mod tests {
         std::fs::write(&file, convert_text(identity.signing_key.serialize_pem())).unwrap();
         let key = read_private_key(file.path()).unwrap();
         assert_eq!(key.secret_der(), identity.signing_key.serialize_der());
+    }
+
+    #[test]
+    fn peers_agree_on_x25519_in_the_first_round_trip() {
+        let identity =
+            rcgen::generate_simple_self_signed([format_node_tls_name(NodeId(1))]).unwrap();
+        let client_config = ClientConfig::builder_with_provider(create_dialing_provider())
+            .with_protocol_versions(&[&TLS13])
+            .unwrap()
+            .with_root_certificates(parse_roots(&identity.cert.pem()).unwrap())
+            .with_no_client_auth();
+        let key = PrivateKeyDer::try_from(identity.signing_key.serialize_der()).unwrap();
+        let server_config = ServerConfig::builder_with_provider(create_crypto_provider())
+            .with_protocol_versions(&[&TLS13])
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![identity.cert.der().clone()], key)
+            .unwrap();
+        let mut client =
+            ClientConnection::new(client_config.into(), get_server_name(NodeId(1))).unwrap();
+        let mut server = ServerConnection::new(server_config.into()).unwrap();
+
+        let mut hello = Vec::new();
+        client.write_tls(&mut hello).unwrap();
+        server.read_tls(&mut hello.as_slice()).unwrap();
+        server.process_new_packets().unwrap();
+        let group = server.negotiated_key_exchange_group().map(|group| group.name());
+        assert_eq!(group, Some(NamedGroup::X25519));
+        assert_eq!(server.handshake_kind(), Some(HandshakeKind::Full));
     }
 
     /// Counts from the year 2033.
