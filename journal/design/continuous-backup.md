@@ -59,6 +59,15 @@ If a trade stores as much at 10,000 trades/s, an hour's changes take about 50 GB
 A one-off backup confirms nothing: nobody knows whether its file will leave the site, or be the one that is restored. A restarted writer
 first verifies its files and compares the cluster's identity, which needs only the control group, and then repeats the confirmations.
 
+Two directories at first both confirmed their cuts. The faster one then released events that the slower one lacked, and silenced the alert when the slower one died.
+A local copy beside the off-site one therefore voided the promise of `only_backed_up`.
+
+| Option | Outcome |
+|---|---|
+| Each shard releases up to the least position of all backups | Reasoned only. It needs a row for each backup in each shard, and an expiry, after which the promise is void again. |
+| A lease in the control group | Reasoned only. A partition would hand it to the local copy, and lock the off-site one out. |
+| Refuse to start while another directory's confirmations arrive; `--secondary` confirms nothing | Built. A start waits 6 s if another directory was confirmed within a minute. It misses a backup that is starting or stalled during that time. |
+
 A time in each shard would make every cut write to every idle shard. The control group stores one time instead, and its leader exports it. The row
 stays after a backup is ended on purpose, so the alert must then be silenced.
 
@@ -70,14 +79,15 @@ A cut's time comes from the command's clock, and never decreases. After that clo
 |---|---|
 | Its token, grant and expiry | The archive has the map's token rows. They hold BLAKE3 hashes of 256 random bits, which a backup token could already read. |
 | Its idempotency keys | The token keeps its client. It becomes valid only after all rows are loaded. |
-| To trust the new nodes | `--successor-of` reuses the authority. |
+| To trust the new nodes | `--successor-of` reuses the authority. Every new certificate also names up to 64 earlier hosts: the libraries verify a fixed name, but `curl` and Prometheus verify the host, and at first refused the successor. |
 | To accept the new topology while it runs | Clients ignore a lower version, so the restore raises the map's by 2³³ above the archive's. |
 
 Starting the old node directories on new machines needs no code, but a returning node would have a member's identity. Sharing the
 authority alone would let a key from the lost site join. So the successor has a new cluster ID, continues the node IDs, and excludes the earlier ones by name constraints.
 
-An earlier cut brings back the tokens of its time, including one that was revoked later. Applying later revocations was considered: it
-needs later files, which may be the damaged ones, and leaves an application that has rotated its token with neither. The command prints a reminder.
+An earlier cut at first brought back every token of its time, with a reminder to repeat later revocations. That is a leak in the very case that `--at` serves:
+a stolen token does damage, is revoked, and the restore to before the damage revives it. So a kept token must also be valid in the newest intact cut, of which only the control
+group is merged. The command prints that cut's time. An application that has rotated its token since the restored cut needs a new one, with its old label and grant.
 
 A running `stream read --follow` with an unchanged configuration continued on a successor at the same addresses, if it was paused during the restore.
 Otherwise it reached the empty successor first, and ended with `authentication failed`. So the procedure moves the names last.

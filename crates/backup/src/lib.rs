@@ -22,7 +22,7 @@ mod restore;
 pub use capture::ChunkSink;
 pub use clock::{format_time, get_unix_time_us};
 pub use cluster::{Cluster, Progress};
-pub use continuous::{BackupEvent, ContinuousBackup};
+pub use continuous::{BackupEvent, BackupRole, ContinuousBackup};
 pub use directory::{DirectoryStatus, get_directory_status};
 pub use files::{ArchiveSummary, write_backup};
 pub use recount::{recount_archive, recount_cluster};

@@ -9,7 +9,7 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use serde::Serialize;
 use vatwork_client::Error;
@@ -25,7 +25,7 @@ use vatwork_types::{
 
 use crate::{
     ArchiveSummary, Cluster, Progress, archive::ArchiveReader, batches::BatchReader,
-    capture::list_shards, files::verify_archive,
+    capture::list_shards, directory::export_newest_control_group, files::verify_archive,
 };
 
 /// Most chunks in transit, each of another shard.
@@ -37,7 +37,7 @@ const MAX_TOKENS_PER_REQUEST: usize = 16;
 pub struct RestoreOptions {
     /// Selects an earlier cut of a continuous backup.
     pub limit_time_us: Option<u64>,
-    /// The archive's tokens become valid beside the target's own.
+    /// The archive's tokens become valid beside the target's own, unless a later cut revokes them.
     pub keeps_tokens: bool,
 }
 
@@ -46,6 +46,8 @@ pub struct RestoreSummary {
     /// The high half of the epoch of every name that the restored cluster issues.
     pub generation: u32,
     pub kept_token_count: usize,
+    /// No kept token was revoked before this time.
+    pub revocation_unix_time_us: u64,
     #[serde(flatten)]
     pub archive: ArchiveSummary,
 }
@@ -63,12 +65,26 @@ pub async fn restore_backup(
         }
         Ok(())
     })?;
-    let kept_tokens = if options.keeps_tokens { tokens.list_valid_tokens() } else { Vec::new() };
+    let mut kept_tokens =
+        if options.keeps_tokens { tokens.list_valid_tokens() } else { Vec::new() };
     ensure!(
         !options.keeps_tokens || !kept_tokens.is_empty(),
         "the backup at path={path:?} holds no tokens, because a release before 0.4 wrote it; \
          restore it without --keep-tokens, and create new tokens with the old labels and grants"
     );
+    let (mut revocation_unix_time_us, mut map_version) =
+        (archive.unix_time_us, tokens.get_map_version());
+    if options.keeps_tokens && options.limit_time_us.is_some() {
+        let (unix_time_us, newest_tokens) = read_newest_tokens(path)
+            .with_context(|| format!("cannot read the revocations in directory={path:?}"))?;
+        if unix_time_us > archive.unix_time_us {
+            let valid_tokens = newest_tokens.list_valid_tokens();
+            let valid_ids = BTreeSet::from_iter(valid_tokens.iter().map(|token| token.id));
+            kept_tokens.retain(|token| valid_ids.contains(&token.id));
+            (revocation_unix_time_us, map_version) =
+                (unix_time_us, newest_tokens.get_map_version());
+        }
+    }
     let map = cluster.apply_timeout(ShardId::CONTROL, cluster.operator.get_cluster_map()).await?;
     tokens.check_target(&map)?;
     let (mut reader, header) = ArchiveReader::open(file)?;
@@ -100,10 +116,7 @@ pub async fn restore_backup(
     }
     // No application may reach a shard before it has its idempotency keys.
     for batch in kept_tokens.chunks(MAX_TOKENS_PER_REQUEST) {
-        let step = RestoreStep::KeepTokens {
-            tokens: batch.to_vec(),
-            map_version: tokens.get_map_version(),
-        };
+        let step = RestoreStep::KeepTokens { tokens: batch.to_vec(), map_version };
         restore.run_step(ShardId::CONTROL, step).await?;
     }
     // A shard places spawns as soon as it resumes, so it must know which shards are dedicated.
@@ -116,7 +129,22 @@ pub async fn restore_backup(
     };
     try_join_all(shards.iter().map(resume_shard)).await?;
     restore.run_step(ShardId::CONTROL, RestoreStep::Finish).await?;
-    Ok(RestoreSummary { generation, kept_token_count: kept_tokens.len(), archive })
+    Ok(RestoreSummary {
+        generation,
+        kept_token_count: kept_tokens.len(),
+        revocation_unix_time_us,
+        archive,
+    })
+}
+
+/// Returns the time and the tokens of the newest intact cut of the directory at `path`.
+fn read_newest_tokens(path: &Path) -> Result<(u64, ArchivedTokens)> {
+    let (mut reader, header) = ArchiveReader::open(export_newest_control_group(path)?)?;
+    let mut tokens = ArchivedTokens::default();
+    while let Some((_, chunk)) = reader.read_chunk()? {
+        tokens.add_rows(&decode_chunk(&chunk)?);
+    }
+    Ok((header.unix_time_us, tokens))
 }
 
 /// Two restores of one archive know nothing of each other, so only chance can separate them.

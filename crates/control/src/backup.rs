@@ -26,11 +26,14 @@ pub struct ClusterOutline {
     pub restore: Option<RestoreProgress>,
     /// Of the founding nodes. They are random, so they identify the cluster's installation.
     pub first_boot_ids: BTreeMap<NodeId, u64>,
+    /// Of the newest cut that a continuous backup has confirmed.
+    pub backup_time_us: Option<u64>,
 }
 
 impl ClusterOutline {
     /// The key prefixes of all rows that [`Self::from_rows`] examines, and of the format version.
     pub const KEY_PREFIXES: &[&[u8]] = &[
+        &[Table::BackupTime as u8],
         &[Table::Restore as u8],
         &[Table::MapElements as u8, SHARD_ELEMENT_KIND],
         &[Table::FirstBootIds as u8],
@@ -45,6 +48,8 @@ impl ClusterOutline {
                 outline.generations.insert(decode_row(value));
             } else if Table::Restore.contains_key(key) {
                 outline.restore = Some(decode_row(value));
+            } else if Table::BackupTime.contains_key(key) {
+                outline.backup_time_us = Some(decode_row(value));
             } else if Table::FirstBootIds.contains_key(key)
                 && let Ok(node) = key[1..].try_into()
             {

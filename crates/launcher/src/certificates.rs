@@ -19,6 +19,8 @@ const BACKDATING: Duration = Duration::from_hours(24);
 pub(crate) struct CertificateAuthority {
     parameters: CertificateParams,
     key: KeyPair,
+    /// The client hosts of earlier clusters. Any of them can be pointed at any node.
+    pub inherited_hosts: Vec<String>,
 }
 
 /// PEM text.
@@ -30,7 +32,11 @@ pub(crate) struct Identity {
 impl CertificateAuthority {
     pub(crate) fn generate(authority_id: &str) -> Result<Self> {
         let key = KeyPair::generate_for(KEY_ALGORITHM)?;
-        Ok(Self { parameters: build_authority_parameters(authority_id), key })
+        Ok(Self {
+            parameters: build_authority_parameters(authority_id),
+            key,
+            inherited_hosts: Vec::new(),
+        })
     }
 
     /// Returns the key, and a self-signed certificate whose name constraints exclude
@@ -48,11 +54,15 @@ impl CertificateAuthority {
 
     pub(crate) fn from_private_key(authority_id: &str, private_key: &str) -> Result<Self> {
         let key = KeyPair::from_pem(private_key)?;
-        Ok(Self { parameters: build_authority_parameters(authority_id), key })
+        Ok(Self {
+            parameters: build_authority_parameters(authority_id),
+            key,
+            inherited_hosts: Vec::new(),
+        })
     }
 
     /// The certificate names the node ID, which peers verify; the common server name, which client
-    /// libraries verify; and the client host, which `curl` and browsers verify.
+    /// libraries verify; and the client hosts, which `curl` and browsers verify.
     pub(crate) fn issue_node_identity(
         &self,
         member: &Member,
@@ -60,7 +70,10 @@ impl CertificateAuthority {
     ) -> Result<Identity> {
         let node_name = format_node_tls_name(member.id);
         let names = [&node_name, vatwork_api::TLS_SERVER_NAME, member.client_address.get_host()];
-        let mut parameters = CertificateParams::new(names.map(str::to_owned))?;
+        let aliases =
+            self.inherited_hosts.iter().map(String::as_str).filter(|host| !names.contains(host));
+        let names = Vec::from_iter(names.into_iter().chain(aliases).map(str::to_owned));
+        let mut parameters = CertificateParams::new(names)?;
         parameters.distinguished_name.push(DnType::CommonName, node_name);
         if let Some(validity) = validity {
             parameters.not_before = (SystemTime::now() - BACKDATING).into();

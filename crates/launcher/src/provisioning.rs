@@ -5,6 +5,7 @@
 //! ca.pem         certificates of the trusted authorities, newest first
 //! ca-key.pem     the newest one's private key, needed only to issue certificates
 //! authority-id   the ID in the authorities' names, if they come from another cluster
+//! earlier-hosts  that cluster's client hosts, one a line, which every certificate also names
 //! client.toml    endpoints and the first operator token
 //! last-node-id   the highest ID that was issued to an added node
 //! revoked-N      marks node N as removed: `ca.pem` excludes it, and its directory is ignored
@@ -42,12 +43,15 @@ const NODE_CONFIG_FILE: &str = "node.toml";
 pub(crate) const NODE_CERTIFICATE_FILE: &str = "node.pem";
 pub(crate) const NODE_KEY_FILE: &str = "node-key.pem";
 const AUTHORITY_ID_FILE: &str = "authority-id";
+const EARLIER_HOSTS_FILE: &str = "earlier-hosts";
 const LAST_NODE_FILE: &str = "last-node-id";
 const NODE_DIRECTORY_PREFIX: &str = "node-";
 pub(crate) const REVOCATION_FILE_PREFIX: &str = "revoked-";
 
 /// The added nodes that a node lists, to find the cluster when its founders are gone or empty.
 const MAX_SEED_COUNT: usize = 4;
+/// Every handshake transfers the certificate that names them.
+const MAX_INHERITED_HOST_COUNT: usize = 64;
 /// A client learns the other nodes from any one of its endpoints.
 const MAX_CLIENT_ENDPOINT_COUNT: usize = 16;
 
@@ -155,6 +159,7 @@ impl ClusterDirectory {
         let earlier_nodes = Vec::from_iter((1..predecessor.get_next_node_id()?.0).map(NodeId));
         let identity = authority.export_identity(&earlier_nodes)?;
         let authority_id = predecessor.get_authority_id(&cluster)?;
+        let hosts = predecessor.list_client_hosts(&cluster, authority.inherited_hosts);
         let key_path = self.0.join(CA_KEY_FILE);
         ensure!(
             !key_path.exists() || read_text_file(&key_path)? == identity.private_key,
@@ -166,7 +171,28 @@ impl ClusterDirectory {
         }
         replace_file(&self.0, CA_KEY_FILE, &identity.private_key)?;
         replace_file(&self.0, CA_CERTIFICATE_FILE, &identity.certificate)?;
+        replace_file(&self.0, EARLIER_HOSTS_FILE, &(hosts.join("\n") + "\n"))?;
         replace_file(&self.0, AUTHORITY_ID_FILE, &format!("{authority_id}\n"))
+    }
+
+    /// Returns `inherited_hosts` and those of the nodes, without duplicates and up to the limit.
+    fn list_client_hosts(
+        &self,
+        cluster: &ClusterFile,
+        inherited_hosts: Vec<String>,
+    ) -> Vec<String> {
+        let mut members = cluster.nodes.clone();
+        // A copy of the directory may lack the nodes' files.
+        let configs = self.list_nodes().into_iter().flat_map(|node| self.load_node_config(node));
+        members.extend(configs.map(|config| config.to_member()));
+        let own_hosts = interleave_failure_domains(&members)
+            .map(|member| member.client_address.get_host().to_owned());
+        let mut seen_hosts = BTreeSet::new();
+        let hosts = inherited_hosts
+            .into_iter()
+            .chain(own_hosts)
+            .filter(|host| seen_hosts.insert(host.clone()));
+        hosts.take(MAX_INHERITED_HOST_COUNT).collect()
     }
 
     pub(crate) fn get_authority_id(&self, cluster: &ClusterFile) -> Result<String> {
@@ -305,11 +331,17 @@ impl ClusterDirectory {
 
     pub(crate) fn load_authority(&self, cluster: &ClusterFile) -> Result<CertificateAuthority> {
         let path = self.0.join(CA_KEY_FILE);
-        CertificateAuthority::from_private_key(
+        let mut authority = CertificateAuthority::from_private_key(
             &self.get_authority_id(cluster)?,
             &read_text_file(&path)?,
         )
-        .with_context(|| format!("file={path:?} holds no usable private key"))
+        .with_context(|| format!("file={path:?} holds no usable private key"))?;
+        let hosts_path = self.0.join(EARLIER_HOSTS_FILE);
+        if hosts_path.try_exists()? {
+            authority.inherited_hosts =
+                read_text_file(&hosts_path)?.split_whitespace().map(str::to_owned).collect();
+        }
+        Ok(authority)
     }
 
     pub(crate) fn read_authorities(&self) -> Result<String> {

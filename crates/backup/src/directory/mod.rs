@@ -31,7 +31,7 @@ mod writer;
 
 #[cfg(test)]
 pub use layout::Head;
-pub use reader::{DirectoryStatus, export_cut, get_directory_status};
+pub use reader::{DirectoryStatus, export_cut, export_newest_control_group, get_directory_status};
 pub use writer::{BackgroundJob, DirectoryWriter, PendingCut};
 
 /// Called between steps of long work, which ends with its error.

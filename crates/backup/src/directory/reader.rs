@@ -16,7 +16,7 @@ use vatwork_types::ShardId;
 use super::{
     CancellationCheck,
     indexed_archive::{FileTail, IndexedArchive},
-    layout::{CutLocation, Listing, format_changes_name, read_head},
+    layout::{CutLocation, Head, Listing, format_changes_name, read_head},
     merge::merge_archives,
     sorted_changes::SortedChanges,
 };
@@ -47,10 +47,14 @@ pub struct DamagedDirectory {
     pub newest_intact_time_us: Option<u64>,
 }
 
-/// Reads only the names and sizes of the files, and `head`.
+/// Reads only the names and sizes of the files, and `head`, unless those show a loss.
 pub fn get_directory_status(path: &Path) -> Result<DirectoryStatus> {
     let read_status = || {
-        let Snapshot { newest_time_us, listing, .. } = Snapshot::open(path)?;
+        let snapshot = Snapshot::open(path)?;
+        if snapshot.lacks_committed_changes {
+            snapshot.find_cut(None, &|| Ok(()))?;
+        }
+        let Snapshot { newest_time_us, listing, .. } = snapshot;
         let files = listing.bases.values().chain(listing.changes.values());
         anyhow::Ok(DirectoryStatus {
             oldest_unix_time_us: *listing.bases.keys().next().context("it has no base file")?,
@@ -65,7 +69,24 @@ pub fn get_directory_status(path: &Path) -> Result<DirectoryStatus> {
 /// Returns a temporary archive of the newest cut, or the newest one up to `limit_time_us`.
 pub fn export_cut(path: &Path, limit_time_us: Option<u64>) -> Result<File> {
     let snapshot = Snapshot::open(path)?;
-    let cut = snapshot.find_cut(limit_time_us, &|| Ok(()))?;
+    write_temporary_archive(&snapshot, snapshot.find_cut(limit_time_us, &|| Ok(()))?)
+}
+
+/// Returns a temporary archive of only the control group, at the newest cut that is intact.
+pub fn export_newest_control_group(path: &Path) -> Result<File> {
+    let snapshot = Snapshot::open(path)?;
+    let mut cut =
+        snapshot.find_cut(None, &|| Ok(())).or_else(|error| match error.downcast_ref() {
+            Some(&DamagedDirectory { newest_intact_time_us: Some(time_us), .. }) => {
+                snapshot.find_cut(Some(time_us), &|| Ok(()))
+            }
+            _ => Err(error),
+        })?;
+    cut.header.shards.clear();
+    write_temporary_archive(&snapshot, cut)
+}
+
+fn write_temporary_archive(snapshot: &Snapshot, cut: VerifiedCut) -> Result<File> {
     let scratch_directory = tempfile::env::temp_dir();
     let write_file = || {
         let output = tempfile::tempfile()?;
@@ -79,6 +100,9 @@ pub fn export_cut(path: &Path, limit_time_us: Option<u64>) -> Result<File> {
 pub struct Snapshot {
     /// An error if `head` is unusable.
     newest_time_us: Result<u64>,
+    /// The change file that `head` names is missing or too short, as in a copy that raced with the
+    /// writer.
+    lacks_committed_changes: bool,
     listing: Listing,
     bases: BTreeMap<u64, File>,
     changes: BTreeMap<u64, File>,
@@ -135,11 +159,13 @@ impl Snapshot {
             head.is_ok() || listing.has_head || !bases.is_empty(),
             "it is not the directory of a continuous backup"
         );
+        let lacks_committed_changes = matches!(&head, Ok((Some(Head { cut, .. }), _))
+            if listing.changes.get(&cut.file_time_us).map_or(0, |file| file.byte_count) < cut.offset);
         let newest_time_us = match head {
             Ok((head, _)) => Ok(head.context("its first cut is not complete yet")?.cut.time_us),
             Err(error) => Err(error),
         };
-        Ok(Some(Self { newest_time_us, listing, bases, changes }))
+        Ok(Some(Self { newest_time_us, lacks_committed_changes, listing, bases, changes }))
     }
 
     /// Uses the newest base from which intact files lead to the cut.
@@ -208,7 +234,11 @@ impl Snapshot {
         let mut location = self.listing.locate_base(base_time_us);
         let limit_ms = to_milliseconds(header.unix_time_us);
         let changes = SortedChanges::new(scratch_directory, check_cancellation, |add_chunk| {
-            while self.read_next_cut(&base, &mut location, limit_ms, &mut *add_chunk)?.is_some() {}
+            let mut visit = |shard, chunk| match shard {
+                _ if shard != ShardId::CONTROL && !header.shards.contains(&shard) => Ok(()),
+                _ => add_chunk(shard, chunk),
+            };
+            while self.read_next_cut(&base, &mut location, limit_ms, &mut visit)?.is_some() {}
             Ok(())
         })?;
         ensure!(location.time_us == header.unix_time_us, "a change file has been replaced");

@@ -361,6 +361,21 @@ fn damage_never_gives_a_wrong_cut_and_the_error_names_an_intact_one() {
 }
 
 #[test]
+fn status_refuses_a_copy_whose_head_is_newer_than_its_changes() {
+    let (directory, mut model) = (TempDir::new().unwrap(), Model::new(3));
+    let mut writer = open_writer(directory.path(), LONG_RETENTION);
+    for _ in 0..3 {
+        model.commit_cut(&mut writer);
+        let mut files = read_files(directory.path());
+        let time_us = model.commit_cut(&mut writer);
+        assert_eq!(get_directory_status(directory.path()).unwrap().newest_unix_time_us, time_us);
+        files.insert("head".into(), fs::read(directory.path().join("head")).unwrap());
+        let error = get_directory_status(create_directory(&files).path()).unwrap_err();
+        assert!(format!("{error:#}").contains("pass --at"), "{error:#}");
+    }
+}
+
+#[test]
 fn writer_notices_a_file_that_vanishes_and_a_directory_that_is_replaced() {
     let (parent, mut model) = (TempDir::new().unwrap(), Model::new(1));
     let path = parent.path().join("backup");

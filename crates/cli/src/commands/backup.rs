@@ -7,8 +7,8 @@ use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use vatwork_backup::{
-    ArchiveSummary, AuditReport, Cluster, LossReport, Progress, RestoreOptions, recount_archive,
-    recount_cluster, replace_shards, restore_backup, write_backup,
+    ArchiveSummary, AuditReport, BackupRole, Cluster, LossReport, Progress, RestoreOptions,
+    recount_archive, recount_cluster, replace_shards, restore_backup, write_backup,
 };
 use vatwork_types::ShardId;
 
@@ -51,8 +51,11 @@ pub struct BackupArguments {
     /// How long before the newest cut earlier cuts stay restorable, such as 0s, 30min or 2days
     #[arg(long, default_value = "1h", value_name = "DURATION", requires = "continuous")]
     retention: humantime::Duration,
+    /// Keep an additional copy, which releases no events to consumers and does not count for the alert
+    #[arg(long, requires = "continuous")]
+    secondary: bool,
     /// Only print the oldest and newest cut of the directory PATH. This needs no cluster
-    #[arg(long, conflicts_with_all = ["continuous", "retention"])]
+    #[arg(long, conflicts_with_all = ["continuous", "retention", "secondary"])]
     status: bool,
     #[command(flatten)]
     rate: RateOption,
@@ -62,7 +65,7 @@ pub struct BackupArguments {
 
 #[derive(clap::Args)]
 pub struct RestoreArguments {
-    /// Also accept the tokens that were valid at the time of the backup
+    /// Also accept the tokens that were valid at the restored cut, unless a later cut revokes them
     #[arg(long)]
     keep_tokens: bool,
     #[command(flatten)]
@@ -150,13 +153,19 @@ fn describe_loss(text: &mut Text, shard: ShardId, report: &LossReport) {
 }
 
 pub fn run_backup(arguments: BackupArguments) -> Result<()> {
-    let BackupArguments { continuous, retention, status, rate, archive } = arguments;
+    let BackupArguments { continuous, retention, secondary, status, rate, archive } = arguments;
     let ArchiveArguments { path, output, connection } = archive;
     if status {
         return print_directory_status(&path, &output);
     }
     if continuous {
-        return run_continuous_backup(&path, (*retention, rate.mib_per_s), &connection, &output);
+        let role = if secondary { BackupRole::Secondary } else { BackupRole::Primary };
+        return run_continuous_backup(
+            &path,
+            (role, *retention, rate.mib_per_s),
+            &connection,
+            &output,
+        );
     }
     ensure!(!path.is_dir(), "path={path:?} is a directory; name a new file, or pass --continuous");
     let summary = run_transfer(&connection, rate.mib_per_s, async |cluster| {
@@ -186,8 +195,9 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
         text.add_line(format_args!("Restored {archive} in generation {}", summary.generation));
         if options.keeps_tokens {
             text.add_line(format_args!(
-                "Kept {} tokens. Check `vatwork token list`, and repeat any later revocation.",
-                summary.kept_token_count
+                "Kept {} tokens. Check `vatwork token list`, and repeat any revocation after {}.",
+                summary.kept_token_count,
+                format_time(summary.revocation_unix_time_us)
             ));
         }
     })

@@ -11,8 +11,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 use vatwork_backup::{
-    BackupEvent, Cluster, ContinuousBackup, DirectoryStatus, Progress, get_directory_status,
-    get_unix_time_us,
+    BackupEvent, BackupRole, Cluster, ContinuousBackup, DirectoryStatus, Progress,
+    get_directory_status, get_unix_time_us,
 };
 use vatwork_client::{Client, ClientConfig, Error, Operator};
 
@@ -96,7 +96,7 @@ fn describe_cut(unix_time_us: u64) -> String {
 /// Succeeds once a signal has stopped it.
 pub fn run_continuous_backup(
     path: &Path,
-    (retention, read_mib_per_s): (Duration, NonZeroU32),
+    (role, retention, read_mib_per_s): (BackupRole, Duration, NonZeroU32),
     connection: &ConnectionOptions,
     output: &OutputOptions,
 ) -> Result<()> {
@@ -111,7 +111,9 @@ pub fn run_continuous_backup(
     let copy_cuts = async {
         let mut backup = ContinuousBackup::open(path, retention, report_event)?;
         let operator = &Operator::new(&connect_client(&config, report_event).await?);
-        backup.run(Cluster { operator, request_timeout, read_mib_per_s, report_progress }).await
+        backup
+            .run(Cluster { operator, request_timeout, read_mib_per_s, report_progress }, role)
+            .await
     };
     crate::runtime::block_on(async {
         let mut termination = signal(SignalKind::terminate())?;

@@ -13,7 +13,9 @@ use futures::FutureExt;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
-use vatwork_backup::{BackupEvent, Cluster, ContinuousBackup, format_time, get_unix_time_us};
+use vatwork_backup::{
+    BackupEvent, BackupRole, Cluster, ContinuousBackup, format_time, get_unix_time_us,
+};
 use vatwork_client::{Client, ClientConfig, Operator, StreamOptions};
 use vatwork_launcher::ClusterDirectory;
 use vatwork_types::{NodeId, ShardId};
@@ -168,7 +170,9 @@ async fn restart_confirms_the_saved_events_while_another_shard_is_unavailable() 
         read_mib_per_s: NonZeroU32::MAX,
         report_progress: &|_| {},
     };
-    assert!(AssertUnwindSafe(backup.run(cluster)).catch_unwind().await.is_err());
+    assert!(
+        AssertUnwindSafe(backup.run(cluster, BackupRole::Primary)).catch_unwind().await.is_err()
+    );
     drop(backup);
     source.run(r#"call events append_events {"count":2}"#);
     assert_eq!(count_events().await, 0);
@@ -183,6 +187,58 @@ async fn restart_confirms_the_saved_events_while_another_shard_is_unavailable() 
             backup.wait_for_report(|report| report["delay_cause"].is_string());
             source.nodes.start_node(other_node).unwrap();
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn only_one_of_two_directories_releases_events() {
+    let source = TestCluster::start(1);
+    source.run("deploy events event_source.wasm");
+    let (client, options) =
+        (source.connect().await, StreamOptions { only_backed_up: true, ..Default::default() });
+    let count_events = async || client.read_stream("numbers", &options).await.unwrap().events.len();
+    let [first_path, second_path] = ["first", "second"].map(|name| source.get_path(name));
+    let mut primary = BackupProcess::start(&source, &first_path);
+    primary.wait_for_cut();
+    wait_until(|| get_backup_time_s(&source).is_some());
+    let mut refused = BackupProcess::start(&source, &second_path);
+    wait_until(|| refused.child.try_wait().unwrap().is_some_and(|status| !status.success()));
+
+    let mut secondary = BackupProcess::start(&source, &format!("{second_path} --secondary"));
+    drop(primary);
+    let primary_time_s = get_unix_time_us() / 1_000_000;
+    source.run(r#"call events append_events {"count":3}"#);
+    (0..2).for_each(|_| _ = secondary.wait_for_cut());
+    assert_eq!(count_events().await, 0);
+    assert!(get_backup_time_s(&source) <= Some(primary_time_s));
+
+    drop(secondary);
+    let _primary = BackupProcess::start(&source, &second_path);
+    let wait = async { while count_events().await < 3 {} };
+    tokio::time::timeout(CONDITION_TIMEOUT, wait).await.unwrap();
+}
+
+#[test]
+fn earlier_cut_does_not_revive_a_token_that_a_later_intact_cut_revokes() {
+    let source = TestCluster::start(1);
+    let [leaked_id, valid_id] = ["leaked", "valid"]
+        .map(|label| source.run_json(&format!("token create {label} --operator"))["id"].take());
+    let path = source.get_path("backup");
+    let mut backup = BackupProcess::start(&source, &path);
+    let time = format_time(backup.wait_for_cut()["unix_time_us"].as_u64().unwrap());
+    source.run(&format!("token revoke {leaked_id}"));
+    (0..2).for_each(|_| _ = backup.wait_for_cut());
+    kill_process(Pid::from_child(&backup.child), Signal::TERM).unwrap();
+    backup.child.wait().unwrap();
+    for is_head_damaged in [false, true] {
+        if is_head_damaged {
+            fs::write(format!("{path}/head"), "").unwrap();
+        }
+        let target = TestCluster::start(1);
+        target.run(&format!("restore {path} --keep-tokens --at {time}"));
+        let tokens = target.run_json("token list");
+        let ids = Vec::from_iter(tokens.as_array().unwrap().iter().map(|token| &token["id"]));
+        assert!(ids.contains(&&valid_id) && !ids.contains(&&leaked_id), "{tokens}");
     }
 }
 
@@ -228,7 +284,15 @@ async fn applications_keep_their_tokens_and_keys_on_a_successor() {
     assert!(records.len() == 2 && kept_records.len() == 3, "{kept_tokens}");
     assert!(records.iter().all(|record| kept_records.contains(record)), "{tokens}\n{kept_tokens}");
     // This stands for the change of a DNS name.
+    let old_endpoint = config.endpoints[0].clone();
     config.endpoints = target.load_config().endpoints;
+    let mut http_client = HttpClient::new(&target, 2);
+    let redirection = format!("{old_endpoint}:{}", config.endpoints[0]);
+    http_client.address = old_endpoint;
+    assert_eq!(
+        http_client.send_request("GET", "../metrics", &["--connect-to", &redirection]).0,
+        200
+    );
     let revoked_config = ClientConfig { token: revoked_config.token, ..config.clone() };
     let refusal = Client::connect(&revoked_config).await.err().unwrap();
     assert!(matches!(refusal, vatwork_client::Error::Unauthenticated(_)), "{refusal}");

@@ -8,7 +8,7 @@ use vatwork_types::NodeId;
 use crate::support::{TestCluster, assert_contains, wait_until};
 
 pub struct HttpClient {
-    address: String,
+    pub address: String,
     token: String,
     ca_path: String,
 }
