@@ -1,13 +1,18 @@
 """Keeps a ledger of the settlement example in SQLite, and pays its payments through a mock bank.
 
-Usage: python ledger.py LEDGER_FILE BANK_FILE
+Usage: python ledger.py LEDGER_FILE BANK_FILE MODULE_HASH...
+
+Any component can append to the stream, so the ledger applies only the events of these modules. It
+quarantines the others, and applies them once a later run lists their module.
 """
 
 import sqlite3
 import sys
 import time
 
-from vatwork import Client, StreamEvent
+import cbor2
+
+from vatwork import Client
 
 MAX_WITHHELD_AGE_S = 10
 
@@ -27,14 +32,20 @@ class MockBank:
 
 
 class Ledger:
-    def __init__(self, path: str, bank: MockBank) -> None:
-        self.database, self.bank = sqlite3.connect(path), bank
+    def __init__(self, path: str, bank: MockBank, modules: list[str]) -> None:
+        self.database, self.bank, self.modules = sqlite3.connect(path), bank, modules
         # Amounts are text, because a u64 can exceed SQLite's integers.
         self.database.executescript("""
             CREATE TABLE IF NOT EXISTS balances (account PRIMARY KEY, cash TEXT, shares TEXT);
             CREATE TABLE IF NOT EXISTS progress (id PRIMARY KEY, cursor);
             INSERT OR IGNORE INTO progress VALUES (0, NULL);
+            CREATE TABLE IF NOT EXISTS quarantine (id PRIMARY KEY, module, body);
         """)
+        with self.database:
+            query = "DELETE FROM quarantine WHERE module = ? RETURNING id, body"
+            for module in modules:
+                for event_id, body in self.database.execute(query, (module,)).fetchall():
+                    self._apply_event(event_id, body)
 
     def get_balance(self, account: int) -> tuple[int, int]:
         query = "SELECT cash, shares FROM balances WHERE account = ?"
@@ -55,10 +66,15 @@ class Ledger:
             update = "UPDATE progress SET cursor = ? WHERE cursor IS ?"
             if self.database.execute(update, (page.cursor, cursor)).rowcount == 1:
                 for event in page.events:
-                    self._apply_event(event)
+                    if event.module in self.modules:
+                        self._apply_event(event.id, event.encoded_body)
+                    else:
+                        row = (event.id, event.module, event.encoded_body)
+                        self.database.execute("INSERT INTO quarantine VALUES (?, ?, ?)", row)
+                        print(f"warning: quarantined {event.id=} {event.module=}", file=sys.stderr)
 
-    def _apply_event(self, event: StreamEvent) -> None:
-        match event.body:
+    def _apply_event(self, event_id: str, encoded_body: bytes) -> None:
+        match cbor2.loads(encoded_body):
             case {"deposit": {"account": account, "funds": funds}}:
                 self._add_funds(account, funds["cash"], funds["shares"])
             case {
@@ -69,9 +85,9 @@ class Ledger:
             case {"payment": {"account": account, "amount": amount, "payee": payee}}:
                 self._add_funds(account, -amount, 0)
                 # A repeated page has the same IDs, so the bank pays once.
-                self.bank.send_payment(event.id, payee, amount)
+                self.bank.send_payment(event_id, payee, amount)
             case body:
-                raise ValueError(f"event={event.id} has an unknown body={body!r}")
+                raise ValueError(f"event={event_id} has an unknown body={body!r}")
 
     def _add_funds(self, account: int, cash: int, shares: int) -> None:
         old_cash, old_shares = self.get_balance(account)
@@ -80,9 +96,9 @@ class Ledger:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 3:
+    if len(sys.argv) < 4:
         sys.exit(__doc__)
-    ledger = Ledger(sys.argv[1], MockBank(sys.argv[2]))
+    ledger = Ledger(sys.argv[1], MockBank(sys.argv[2]), sys.argv[3:])
     with Client() as client:
         while True:
             ledger.consume_page(client)

@@ -20,6 +20,7 @@ class CrashingBank(EXAMPLE["MockBank"]):
 
 
 def trade_and_pay(cluster, client):
+    """Returns the hashes of the contract's and the escrow's modules."""
     operator = Operator(ClientConfig.from_file(cluster.config_path))
     registry, contract, escrow = (
         operator.upload_module(
@@ -46,6 +47,7 @@ def trade_and_pay(cluster, client):
             "settle_trade", trade={"buyer": BUYER, "seller": SELLER, "quantity": 10, "price": 7}
         )
         hub.call("pay_out", account=SELLER, amount=1050, payee="DE89")
+    return [contract, escrow]
 
 
 def consume_until(ledger, client, condition):
@@ -60,8 +62,8 @@ def test_bank_pays_once_and_only_after_the_backup_has_the_debit(two_node_cluster
     bank = EXAMPLE["MockBank"](bank_path)
     query = "SELECT payee, amount FROM payments"
     with Client(cluster.config_path, timeout_s=120) as client:
-        trade_and_pay(cluster, client)
-        ledger = EXAMPLE["Ledger"](ledger_path, CrashingBank(bank_path))
+        modules = trade_and_pay(cluster, client)
+        ledger = EXAMPLE["Ledger"](ledger_path, CrashingBank(bank_path), modules)
         ledger.consume_page(client)
         assert (ledger.get_balance(SELLER), bank.database.execute(query).fetchall()) == ((0, 0), [])
 
@@ -76,7 +78,7 @@ def test_bank_pays_once_and_only_after_the_backup_has_the_debit(two_node_cluster
             try:
                 with pytest.raises(ConnectionError):
                     consume_until(ledger, client, lambda: False)
-                ledger = EXAMPLE["Ledger"](ledger_path, bank)
+                ledger = EXAMPLE["Ledger"](ledger_path, bank, modules)
                 expected = [(930, 110), (20, 90)]
                 consume_until(
                     ledger,
@@ -85,4 +87,22 @@ def test_bank_pays_once_and_only_after_the_backup_has_the_debit(two_node_cluster
                 )
             finally:
                 backup.terminate()
+        assert bank.database.execute(query).fetchall() == [("DE89", "1050")]
+
+        # The events of an unlisted module pay nothing, until a later run lists it.
+        ledger_path, bank = tmp_path / "second_ledger", EXAMPLE["MockBank"](":memory:")
+        ledger = EXAMPLE["Ledger"](ledger_path, bank, modules[:1])
+        count_query = "SELECT count(*) FROM quarantine"
+        consume_until(
+            ledger,
+            client,
+            lambda: (
+                ledger.database.execute(count_query).fetchone() == (3,)
+                and ledger.get_balance(SELLER) == (70, -10)
+            ),
+        )
+        assert bank.database.execute(query).fetchall() == []
+    for _ in range(2):
+        ledger = EXAMPLE["Ledger"](ledger_path, bank, modules)
+        assert list(map(ledger.get_balance, (BUYER, SELLER))) == expected
     assert bank.database.execute(query).fetchall() == [("DE89", "1050")]

@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use vatwork_abi::{limits::*, services::*};
-use vatwork_types::TraceId;
+use vatwork_types::{
+    TokenId, TraceId,
+    inspect::{Lookup, Query, Report},
+    rollout::ShadowOutcome,
+};
 
 use super::*;
 
@@ -51,6 +55,38 @@ fn failed_deliveries_dry_runs_and_uncommitted_batches_append_nothing() {
     client.run_until_idle();
     assert_eq!(client.find_final_response(request_id), None);
     assert_eq!(read_trades(&mut client, 2).0, [2]);
+}
+
+#[test]
+fn shadow_run_compares_its_events_and_appends_none() {
+    let mut client = Client::new(1);
+    let producer = spawn_producer(&mut client, 1);
+    let methods =
+        ["append", "append_value", "append_and_forward", "append_and_trap", "append_and_fail"];
+    let module = client.engine.register_module(create_manifest(&methods, &[], 1), |guest, _| {
+        guest.write_root(())?;
+        append_numbers(guest, (TRADES.into(), vec![99], 0))?;
+        Ok(Completion::Return(Value::null()))
+    });
+    let options = UpgradeOptions { dry_run: true, ..UpgradeOptions::default() };
+    let dry_run = UpgradeArguments { options, ..create_upgrade(module, ()) };
+    client.call_method::<UpgradeReport>(producer.admin, UPGRADE, dry_run);
+    let targets = vec![(client.identify_owner(producer.root), module)];
+    let renew_shadow = |client: &mut Client| {
+        let principal = Principal { token: TokenId::ROLLOUT_DRIVER, ..OPERATOR };
+        let query = Query::Shadows { run: 1, targets: targets.clone() };
+        let request_id = client.send_request(1, principal, ShardRequest::Inspect(query));
+        client.wait_for_response(request_id)
+    };
+    renew_shadow(&mut client);
+    append_trades(&mut client, producer.root, &[1]);
+
+    let Response::Report(report) = renew_shadow(&mut client) else { panic!("query was refused") };
+    let Report::Shadows(mut lookups) = *report else { panic!("{report:?}") };
+    let Some(Lookup::Found(findings)) = lookups.pop() else { panic!("{lookups:?}") };
+    let outcomes = Vec::from_iter(findings.iter().map(|finding| finding.outcome));
+    assert_eq!(outcomes, [ShadowOutcome::OtherMessages]);
+    assert_eq!(read_trades(&mut client, 1).0, [1]);
 }
 
 #[test]
