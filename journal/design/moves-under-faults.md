@@ -103,8 +103,11 @@ both were written again: two steady pairs, and a flood in every fifth step. Ever
 | Failed | 2 |
 
 - **Seed 671 missed the progress limit,** and later seed 1044, in the same way. The waiting shard had moved nothing. Bodies of up to 100 KB crossed in chunks of 512 bytes, through a window of 250 bytes: one chunk in each round trip of 0.3 s. The windows assumed that no body exceeds the credit,
-  as with the default. A body's chunks now count as less than two credits together. A longer limit or smaller bodies would have weakened the test instead.
+  as with the default. A body's chunks now count as about four credits together. One credit was too few for a test that needs a slow body. A longer limit or smaller bodies would have weakened the test instead.
 - **Seed 386 refused a true item.** A destination introduced the replacement of its lost source with a held route, which named that shard as the host. A member ignores a held route, so it is no longer validated. No directed test has that schedule.
+
+In seed 2318 of `--moves`, moves did contribute. After 48 of them in series, 1,400 items waited in one shard, and left at 10 a second without any delivery. A page can exceed its window, but its references return as decrements, two in each round trip
+with a credit of 1,000 bytes. A credit now covers at least 128 queued decrements. The default covers 8,192.
 
 Seed 1445 of `--moves` showed a gap in the model. A keyed call ran once, its result expired after 3 s, and its first resend then came from a clock that had jumped back. The target rightly refused it with an unknown outcome.
 The model now accepts that refusal, but only after the retention.

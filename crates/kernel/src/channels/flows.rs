@@ -33,6 +33,10 @@ const REJECTION_BYTES: u64 = 4 * ITEM_BYTES;
 /// What each further slot of an item counts as, because its receiver reads and writes rows for it.
 const SLOT_BYTES: u64 = 4 * ITEM_BYTES;
 const MAX_CHEAP_SLOT_COUNT: usize = 16;
+/// Larger bodies count as about this many credits, so their round trips are bounded whatever the credit is.
+const BODY_CREDIT_COUNT: u64 = 4;
+/// A page of an image can exceed its window, and each of its references returns as a decrement.
+const MIN_DECREMENTS_PER_CREDIT: u64 = 128;
 /// A flow queue's turn ends with the item that reaches this size.
 const TURN_BYTES: u64 = 16 << 10;
 
@@ -340,12 +344,13 @@ impl Kernel {
             return ITEM_BYTES;
         }
         let chunk = self.take_missing_chunk(flow.peer, &head);
-        // Bodies count as less than two credits, so their round trips are bounded whatever the credit is.
         let body_bytes: u64 = head.iter_bodies().map(|body| u64::from(body.byte_count)).sum();
-        let (item, divisor) = match &chunk {
-            Some(chunk) => (chunk, (body_bytes / self.config.flow_credit_bytes.max(1)).max(1)),
-            None => (&head, 1),
+        let (item, batch_bytes) = match (&chunk, &head) {
+            (Some(chunk), _) => (chunk, body_bytes / BODY_CREDIT_COUNT),
+            (None, Item::Decrement(_)) => (&head, MIN_DECREMENTS_PER_CREDIT * ITEM_BYTES),
+            (None, _) => (&head, 0),
         };
+        let divisor = (batch_bytes / self.config.flow_credit_bytes.max(1)).max(1);
         let byte_count = self.append_flow_item(flow, item, WindowKind::Queued, None, divisor);
         self.channels.backlogs.charge_sender(flow, byte_count);
         match chunk {
