@@ -1,7 +1,7 @@
 //! Schedules one consistent cut of all groups. See `journal/design/scheduled-cuts.md`.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -56,6 +56,12 @@ pub(crate) enum AttemptError {
         "the log of shard={0} lacks the changes since the previous cut, so all its rows are copied"
     )]
     MissingEntries(ShardId),
+    #[error(
+        "cuts are spaced out, because each holds responses for one round trip, here {0} ms, and a \
+         backup token may hold them for 31 ms in every 2 s; use an operator token, or run the \
+         command nearer to the cluster"
+    )]
+    Throttled(u128),
 }
 
 /// A restore, a replacement or a forced recovery is unfinished.
@@ -108,12 +114,15 @@ pub(crate) struct LeaderClocks {
     offsets: RefCell<ClockOffsets>,
     /// The process that has last led each group.
     boot_ids: RefCell<BTreeMap<ShardId, u64>>,
+    /// Until then some leader may refuse a cut, because of the token's earlier holds.
+    pub throttle_end_time: Cell<Instant>,
 }
 
 impl LeaderClocks {
     pub fn new() -> Self {
         let offsets = RefCell::new(ClockOffsets::new(MAX_DRIFT_PPM));
-        Self { origin: Instant::now(), offsets, boot_ids: RefCell::default() }
+        let origin = Instant::now();
+        Self { origin, offsets, boot_ids: RefCell::default(), throttle_end_time: Cell::new(origin) }
     }
 
     /// Also returns false if the response is a reading that contradicts earlier ones.
@@ -128,6 +137,8 @@ impl LeaderClocks {
         let Some(BackupResponse::Clock(reading)) = response else { return Ok((response, true)) };
         self.boot_ids.borrow_mut().insert(shard, reading.boot_id);
         let receive_time = self.origin.elapsed();
+        let end_time = Instant::now() + Duration::from_millis(reading.throttle_ms.into());
+        self.throttle_end_time.update(|time| time.max(end_time));
         Ok((response, self.offsets.borrow_mut().add_sample(send_time, reading, receive_time)))
     }
 
@@ -139,14 +150,18 @@ impl LeaderClocks {
         }
     }
 
-    /// The request for a capture must reach every leader within this time.
-    fn choose_lead_time(&self, failure_count: u32) -> Duration {
+    /// Of the most distant leader.
+    pub fn estimate_round_trip_time(&self) -> Duration {
         let (offsets, now) = (self.offsets.borrow(), self.origin.elapsed());
         let boot_ids = self.boot_ids.borrow();
         let windows = boot_ids.values().filter_map(|&boot_id| offsets.find_window(boot_id, now));
-        let round_trip_time = windows.map(CutWindow::get_duration).max().unwrap_or_default();
+        windows.map(CutWindow::get_duration).max().unwrap_or_default()
+    }
+
+    /// The request for a capture must reach every leader within this time.
+    fn choose_lead_time(&self, failure_count: u32) -> Duration {
         let factor = 1 + failure_count.saturating_sub(MAX_QUICK_FAILURE_COUNT);
-        (round_trip_time + LEAD_TIME.saturating_mul(factor)).min(MAX_LEAD_TIME)
+        (self.estimate_round_trip_time() + LEAD_TIME.saturating_mul(factor)).min(MAX_LEAD_TIME)
     }
 
     /// Returns the process that is believed to lead `shard`, once its clock has enough samples.

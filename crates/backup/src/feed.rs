@@ -158,6 +158,11 @@ impl<'a> ChangeFeed<'a> {
             Some(shards) => shards,
             None => self.probe_groups(previous).await?,
         };
+        if self.clocks.throttle_end_time.get() > Instant::now() {
+            (self.shards, self.next_attempt_time) =
+                (Some(shards), self.clocks.throttle_end_time.get());
+            bail!(AttemptError::Throttled(self.clocks.estimate_round_trip_time().as_millis()));
+        }
         let mut image_groups = list_groups(&shards);
         image_groups.retain(|shard| {
             self.truncated_groups.contains(shard)

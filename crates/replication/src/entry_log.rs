@@ -231,15 +231,15 @@ impl EntryLog {
         entries
     }
 
-    /// For the committed entries after `from` up to `to`.
-    pub fn create_change_reader(&self, from: Position, to: Position) -> ChangeReader {
+    /// For the committed entries after `from_index` up to `to`.
+    pub fn create_change_reader(&self, from_index: u64, to: Position) -> ChangeReader {
         let first_cached_index = self.get_first_cached_index();
         let cached_entries = (first_cached_index..=to.index).zip(self.cache.iter().cloned());
         ChangeReader::new(
             (self.shard, self.store.clone()),
             cached_entries.collect(),
-            (from.index, to),
-            self.get_bytes_after(from.index),
+            (from_index, to),
+            self.get_bytes_after(from_index),
         )
     }
 

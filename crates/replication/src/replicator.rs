@@ -9,7 +9,9 @@ use std::{
 use bytes::Bytes;
 use vatwork_storage::{LogSequence, LogStore, StateStore};
 use vatwork_types::{
-    DiskSpace, MonotonicTime, NodeId, ShardId, backup::LogPosition, status::ReplicaRole,
+    DiskSpace, MonotonicTime, NodeId, ShardId,
+    backup::{CutId, LogPosition},
+    status::ReplicaRole,
 };
 
 use crate::{
@@ -443,9 +445,11 @@ impl Replicator {
         }
     }
 
-    /// The last entry that the rows of `shard` reflect.
-    pub fn get_applied_position(&self, shard: ShardId) -> Option<LogPosition> {
-        self.get_replica(shard).map(Replica::get_applied_position)
+    /// Returns the last entry that the leader's rows of `shard` reflect, and proposes its marker.
+    /// The position is valid once a later proposal has committed.
+    pub fn mark_applied_position(&mut self, shard: ShardId, cut: CutId) -> Option<LogPosition> {
+        let replica = self.slots.get_mut(&shard).and_then(Slot::get_replica_mut)?;
+        Some(replica.mark_applied_position(&self.environment.config, cut))
     }
 
     /// Returns a reader of the writes of the committed entries after `from` up to `to`.

@@ -43,11 +43,16 @@ pub struct CutId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FeedId(pub u64);
 
-/// A committed entry of a group's log. The term includes the number of the group's history.
+/// The committed entry of a group's log at which `cut` was captured. The term includes the number of
+/// the group's history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogPosition {
     pub term: u64,
     pub index: u64,
+    pub cut: CutId,
+    /// A later entry of the same term, which contains `cut`. Unlike a term and an index, it is never
+    /// reused after disks are rolled back.
+    pub marker_index: u64,
 }
 
 /// A reading of the monotonic clock of the process `boot_id`.
@@ -55,6 +60,8 @@ pub struct LogPosition {
 pub struct ClockReading {
     pub boot_id: u64,
     pub time_us: u64,
+    /// How long the requester's token should wait before its next cut, because of earlier holds.
+    pub throttle_ms: u32,
 }
 
 /// An interval on the monotonic clock of the process `boot_id` that contains the instant of a cut.

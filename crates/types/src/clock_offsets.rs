@@ -104,7 +104,8 @@ mod tests {
 
     fn add_sample(offsets: &mut ClockOffsets, [send_us, time_us, receive_us]: [u64; 3]) -> bool {
         let [send_time, receive_time] = [send_us, receive_us].map(Duration::from_micros);
-        offsets.add_sample(send_time, ClockReading { boot_id: 1, time_us }, receive_time)
+        let reading = ClockReading { boot_id: 1, time_us, throttle_ms: 0 };
+        offsets.add_sample(send_time, reading, receive_time)
     }
 
     #[test]

@@ -11,7 +11,7 @@ pub struct TokenDebts {
 }
 
 impl TokenDebts {
-    fn get_debt(&self, now: MonotonicTime, token: TokenId) -> Duration {
+    pub fn get_debt(&self, now: MonotonicTime, token: TokenId) -> Duration {
         self.repayment_times.get(&token).map_or(Duration::ZERO, |time| time.duration_since(now))
     }
 

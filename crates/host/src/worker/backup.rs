@@ -39,12 +39,12 @@ impl Worker {
         let (archive, step) = match (request, self.leaders.get_mut(&shard)) {
             (BackupRequest::Cut(_, CutStep::ReadClock), Some(_))
             | (BackupRequest::CapturedCut(.., CutStep::ReadClock), _) => {
-                return self.release_clock_reading(now, shard, reply_to);
+                return self.release_clock_reading(now, shard, client, reply_to);
             }
             (BackupRequest::Cut(_, CutStep::Capture { window: Some(window), .. }), Some(_))
                 if window.boot_id != self.config.boot_id =>
             {
-                return self.release_clock_reading(now, shard, reply_to);
+                return self.release_clock_reading(now, shard, client, reply_to);
             }
             (BackupRequest::CapturedCut(_, id, step), _) => {
                 let result = self.run_image_step(now, shard, id, step);
@@ -141,8 +141,18 @@ impl Worker {
         Err(RequestError::Invalid { message })
     }
 
-    fn release_clock_reading(&mut self, now: Now, shard: ShardId, reply_to: ReplyAddress) {
-        let reading = ClockReading { boot_id: self.config.boot_id, time_us: now.monotonic.0 };
+    fn release_clock_reading(
+        &mut self,
+        now: Now,
+        shard: ShardId,
+        client: CutClient,
+        reply_to: ReplyAddress,
+    ) {
+        let throttle_ms = self.leaders.get(&shard).map_or(0, |leader| {
+            leader.cuts.get_throttle_duration(now.monotonic, client.token).as_millis() as u32
+        });
+        let reading =
+            ClockReading { boot_id: self.config.boot_id, time_us: now.monotonic.0, throttle_ms };
         self.release_response(
             shard,
             reply_to,

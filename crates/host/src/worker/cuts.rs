@@ -209,7 +209,7 @@ impl Cuts {
     }
 
     /// Call this before the machine gets a frame with the marks `ids`.
-    pub fn handle_marks(&mut self, now: MonotonicTime, ids: &[CutId], replicator: &Replicator) {
+    pub fn handle_marks(&mut self, now: MonotonicTime, ids: &[CutId], replicator: &mut Replicator) {
         for &id in ids {
             match self.cuts.get(&id).map_or(Phase::Prepared, |cut| cut.phase) {
                 Phase::Scheduled { latest, .. } => self.capture_state(now, id, latest, replicator),
@@ -223,7 +223,7 @@ impl Cuts {
     }
 
     /// Call this before entries are applied.
-    pub fn capture_due_cuts(&mut self, now: MonotonicTime, replicator: &Replicator) {
+    pub fn capture_due_cuts(&mut self, now: MonotonicTime, replicator: &mut Replicator) {
         while let Some((id, latest)) = self.cuts.iter().find_map(|(&id, cut)| match cut.phase {
             Phase::Scheduled { earliest, latest } if earliest <= now => Some((id, latest)),
             _ => None,
@@ -237,12 +237,13 @@ impl Cuts {
         now: MonotonicTime,
         id: CutId,
         latest: MonotonicTime,
-        replicator: &Replicator,
+        replicator: &mut Replicator,
     ) {
         if self.held_responses.is_empty() {
             self.latest_hold_deadline = now + MAX_HOLD_DURATION;
         }
-        let position = replicator.get_applied_position(self.shard).expect("a leader has a replica");
+        let position =
+            replicator.mark_applied_position(self.shard, id).expect("a leader has a replica");
         let summary = self.read_summary();
         let cut = self.cuts.get_mut(&id).expect("the caller found the cut");
         cut.capture = Some(GroupCapture { holder: self.node, position, summary, outage: None });
@@ -288,6 +289,12 @@ impl Cuts {
             }
         }
         self.uncharged_hold_start = (!self.held_responses.is_empty()).then_some(now);
+    }
+
+    /// A token that waits this long keeps half of [`MAX_DEBT`] for attempts that fail. Otherwise
+    /// the shards that accept an attempt could stay in debt while the others refuse it.
+    pub fn get_throttle_duration(&self, now: MonotonicTime, token: TokenId) -> Duration {
+        self.debts.get_debt(now, token).saturating_sub(MAX_DEBT / 2)
     }
 
     pub fn is_holding(&self) -> bool {

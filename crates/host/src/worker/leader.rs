@@ -199,7 +199,7 @@ impl Leader {
     pub fn advance_cuts(
         &mut self,
         now: MonotonicTime,
-        replicator: &Replicator,
+        replicator: &mut Replicator,
         events: &mut Vec<Event>,
     ) {
         if self.cuts.is_empty() {

@@ -308,7 +308,7 @@ impl Worker {
             && !cuts.is_empty()
             && let Some(leader) = self.leaders.get_mut(&shard)
         {
-            leader.cuts.handle_marks(now.monotonic, cuts, &self.replicator);
+            leader.cuts.handle_marks(now.monotonic, cuts, &mut self.replicator);
         }
         if let Some(wasm) = input.get_uploaded_module() {
             self.engine.precompile_module(wasm.clone());
@@ -432,7 +432,7 @@ impl Worker {
     fn run_replication_step(&mut self, now: Now) {
         // Only this step applies entries, so a cut that is due captures before it.
         for leader in self.leaders.values_mut() {
-            leader.advance_cuts(now.monotonic, &self.replicator, &mut self.events);
+            leader.advance_cuts(now.monotonic, &mut self.replicator, &mut self.events);
         }
         self.replicator.run_step(now.monotonic);
         self.handle_replication_events(now);

@@ -12,6 +12,7 @@ use vatwork_storage::LogStore;
 use vatwork_types::{
     NodeId, ShardId,
     backup::{BackupRequest, BackupResponse, CutId, FEED_TIMEOUT, FeedId, FeedStep, LogPosition},
+    control::ControlRequest,
     request::{RequestBody, Response},
 };
 
@@ -85,6 +86,58 @@ fn position_of_another_history_has_no_changes() {
     }
 }
 
+/// Both histories start from the same disks, so their leaders have the same term.
+#[test]
+fn position_that_rolled_back_disks_have_reused_has_no_changes() {
+    for (node_count, running_count) in [(3, 3), (3, 2)] {
+        let mut cluster = start_configured_cluster(node_count, |_| {});
+        let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
+        (0..=node_count)
+            .for_each(|shard| cluster.commit_log.lock().accept_data_loss(ShardId(shard)));
+        let (initial_position, _) = read_current_image(&mut cluster);
+        cluster.run_for(Duration::from_secs(1));
+        (1..=node_count).for_each(|node| cluster.kill_node(NodeId(node)));
+        let nodes = Vec::from_iter((1..=running_count).map(NodeId));
+        let old_disks =
+            Vec::from_iter(nodes.iter().map(|node| cluster.disks[node].clone_durable()));
+
+        let [lost_position, position] = [10, 100].map(|call_count| {
+            nodes.iter().for_each(|&node| cluster.crash_node(node));
+            cluster.run_for(Duration::from_secs(1));
+            for (&node, disk) in nodes.iter().zip(&old_disks) {
+                cluster.disks.insert(node, disk.clone_durable());
+                cluster.start_node(node);
+            }
+            cluster.run_for(Duration::from_secs(5));
+            for &node in nodes.iter().filter(|_| running_count < node_count) {
+                let boot_id = cluster.get_statuses()[&node].boot_id;
+                let request =
+                    ControlRequest::VouchForDisk { node, boot_id, expiry_uptime_ms: None };
+                cluster.execute_control(node, request).unwrap();
+            }
+            counter.reopen_session(&mut cluster, NodeId(1));
+            counter.submit_increments(&mut cluster, call_count, Duration::from_millis(20));
+            read_current_image(&mut cluster).0
+        });
+        assert!(
+            lost_position.term == position.term && lost_position.marker_index < position.index,
+            "running_count={running_count} lost_position={lost_position:?} position={position:?}"
+        );
+        assert!(read_changes(&mut cluster, NodeId(1), (initial_position, position)).is_ok());
+        for range in [(lost_position, position), (initial_position, lost_position)] {
+            let error = read_changes(&mut cluster, NodeId(1), range).err();
+            assert_eq!(error, Some(MISSING_ENTRIES.into()), "running_count={running_count}");
+        }
+    }
+}
+
+fn retain_log(cluster: &mut Cluster, node: NodeId, position: LogPosition) {
+    let request =
+        BackupRequest::Feed(node, FeedId(1), FeedStep::RetainLog { index: position.index });
+    let body = RequestBody::Backup(ShardId(1), request);
+    assert_eq!(cluster.execute_request(NodeId(2), OPERATOR, body), Response::Done);
+}
+
 fn limit_logs(config: &mut HostConfig) {
     (config.replication.max_log_bytes, config.replication.max_retained_bytes) = (4000, 100_000);
 }
@@ -101,9 +154,7 @@ fn replica_retains_its_log_for_a_feed_until_the_timeout_or_the_limit() {
         let mut cluster = start_configured_cluster(3, limit_logs);
         let mut counter = Counter::deploy(&mut cluster, NodeId(2), ShardId(1), ShardId(1));
         let (from, _) = read_current_image(&mut cluster);
-        let step = FeedStep::RetainLog { index: from.index };
-        let request = BackupRequest::Feed(NodeId(retaining_node), FeedId(1), step);
-        cluster.execute_request(NodeId(2), OPERATOR, RequestBody::Backup(ShardId(1), request));
+        retain_log(&mut cluster, NodeId(retaining_node), from);
         cluster.run_for(pause);
         counter.submit_increments(&mut cluster, call_count, Duration::from_millis(20));
         let (to, _) = read_current_image(&mut cluster);
@@ -117,4 +168,45 @@ fn replica_retains_its_log_for_a_feed_until_the_timeout_or_the_limit() {
             "node={retaining_node} pause={pause:?} call_count={call_count}"
         );
     }
+}
+
+#[test]
+fn previous_leader_has_the_changes_that_its_successor_has_truncated() {
+    let mut cluster = start_configured_cluster(3, limit_logs);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(2), ShardId(1), ShardId(1));
+    cluster.crash_node(NodeId(1));
+    counter.verify_increments(&mut cluster);
+    let (from, mut chunks) = read_current_image(&mut cluster);
+    let previous_leader = cluster.get_leader(ShardId(1)).unwrap();
+    retain_log(&mut cluster, previous_leader, from);
+    cluster.start_node(NodeId(1));
+    cluster.wait_until(|cluster| cluster.get_leader(ShardId(1)) == Some(NodeId(1)));
+    counter.submit_increments(&mut cluster, 100, Duration::from_millis(20));
+    counter.verify_increments(&mut cluster);
+
+    let (to, image) = read_current_image(&mut cluster);
+    assert_eq!(read_changes(&mut cluster, NodeId(1), (from, to)), Err(MISSING_ENTRIES.into()));
+    chunks.extend(read_changes(&mut cluster, previous_leader, (from, to)).unwrap());
+    assert!(apply_chunks(&chunks) == apply_chunks(&image));
+}
+
+#[test]
+fn renewal_retains_the_log_beyond_the_timeout_and_releases_earlier_entries() {
+    let mut cluster = start_configured_cluster(3, limit_logs);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(2), ShardId(1), ShardId(1));
+    let (from, mut chunks) = read_current_image(&mut cluster);
+    for _ in 0..2 {
+        retain_log(&mut cluster, NodeId(1), from);
+        cluster.run_for(FEED_TIMEOUT * 3 / 4);
+    }
+    counter.submit_increments(&mut cluster, 100, Duration::from_millis(20));
+    let (to, image) = read_current_image(&mut cluster);
+    chunks.extend(read_changes(&mut cluster, NodeId(1), (from, to)).unwrap());
+    assert!(apply_chunks(&chunks) == apply_chunks(&image));
+
+    retain_log(&mut cluster, NodeId(1), to);
+    counter.submit_increments(&mut cluster, 100, Duration::from_millis(20));
+    let (last, _) = read_current_image(&mut cluster);
+    assert!(read_changes(&mut cluster, NodeId(1), (to, last)).is_ok());
+    assert_eq!(read_changes(&mut cluster, NodeId(1), (from, last)), Err(MISSING_ENTRIES.into()));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
-    backup::{BackupRequest, CutId, CutStep},
+    backup::{BackupRequest, BackupResponse, CutId, CutStep},
     cluster_map::Grant,
     request::{Principal, RequestBody, Response},
 };
@@ -89,4 +89,25 @@ fn cuts_that_were_scheduled_without_a_debt_cannot_hold_in_succession() {
     let latencies = counter.verify_increments(&mut cluster);
     let held_count = latencies.iter().filter(|latency| latency.as_millis() > 100).count();
     assert_eq!(held_count, 2, "simulated latencies={latencies:?}");
+}
+
+#[test]
+fn backup_token_that_waits_as_told_has_no_cut_refused_from_a_distance_of_100_ms() {
+    let (mut cluster, mut counter, principal) = start_counter();
+    let mut throttle_ms = 0;
+    for id in (0..12).map(CutId) {
+        let window = create_window(&mut cluster, ShardId(1), [300, 400]);
+        let request_id = submit_capture(&mut cluster, principal, (ShardId(1), id), window);
+        cluster.run_for(Duration::from_millis(301));
+        counter.submit_increment(&mut cluster);
+        assert!(wait_for_capture(&mut cluster, request_id).is_some(), "id={id:?}");
+
+        let body = RequestBody::Backup(ShardId(1), BackupRequest::Cut(id, CutStep::ReadClock));
+        throttle_ms = match cluster.execute_request(NodeId(1), principal, body) {
+            Response::Backup(BackupResponse::Clock(reading)) => reading.throttle_ms,
+            response => panic!("response={response:?}"),
+        };
+        cluster.run_for(Duration::from_millis(throttle_ms.max(1600).into()));
+    }
+    assert!((5000..6400).contains(&throttle_ms), "throttle_ms={throttle_ms}");
 }

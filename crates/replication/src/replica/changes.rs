@@ -1,14 +1,37 @@
 //! Serves and retains committed entries for continuous backups.
 
-use vatwork_types::backup::LogPosition;
+use bytes::Bytes;
+use vatwork_types::{
+    backup::{CutId, LogPosition},
+    state::{Write, WriteSet},
+};
 
 use super::Replica;
-use crate::{ChangeReader, ChangesError, environment::Environment, membership::Position};
+use crate::{
+    ChangeReader, ChangesError, ReplicationConfig, environment::Environment, membership::Position,
+};
+
+/// A write set that contains `cut`. It deletes an empty range, so it changes no row.
+fn encode_marker(cut: CutId) -> Bytes {
+    let (mut write_set, key) = (WriteSet::default(), &cut.0.to_be_bytes());
+    write_set.push(Write::DeleteRange { start: key, end: key });
+    write_set.into_bytes()
+}
 
 impl Replica {
-    pub fn get_applied_position(&self) -> LogPosition {
+    pub fn mark_applied_position(&mut self, config: &ReplicationConfig, cut: CutId) -> LogPosition {
+        // A former leader commits nothing more, so it never confirms the position.
+        let marker_index = self.propose_write_set(config, encode_marker(cut)).unwrap_or(u64::MAX);
         let index = self.raft.raft_log.applied;
-        LogPosition { term: self.raft.store().get_term(index), index }
+        LogPosition { term: self.raft.store().get_term(index), index, cut, marker_index }
+    }
+
+    /// If so, the log has the same entries up to `position` as that of the leader that marked it.
+    fn contains_position(&self, position: LogPosition) -> bool {
+        let (LogPosition { term, index, cut, marker_index }, log) = (position, self.raft.store());
+        index < marker_index
+            && [index, marker_index].into_iter().all(|index| log.contains(Position { term, index }))
+            && log.read_entries(marker_index..marker_index + 1, 1)[0].payload == encode_marker(cut)
     }
 
     pub fn open_changes(
@@ -16,17 +39,15 @@ impl Replica {
         from: LogPosition,
         to: LogPosition,
     ) -> Result<ChangeReader, ChangesError> {
-        let log = self.raft.store();
-        let [from, to] = [from, to].map(|LogPosition { term, index }| Position { term, index });
-        // By Raft's log matching, a log that contains a position has the same entries up to it.
-        if !log.contains(from) || from.index > to.index {
+        if !self.contains_position(from) || from.index > to.index {
             return Err(ChangesError::MissingEntries);
         }
         if self.raft.raft_log.applied < to.index {
             return Err(ChangesError::NotApplied);
         }
-        log.contains(to)
-            .then(|| log.create_change_reader(from, to))
+        let end = Position { term: to.term, index: to.index };
+        self.contains_position(to)
+            .then(|| self.raft.store().create_change_reader(from.index, end))
             .ok_or(ChangesError::MissingEntries)
     }
 

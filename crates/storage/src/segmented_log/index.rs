@@ -55,6 +55,33 @@ pub(super) fn decode_operation(bytes: &[u8]) -> io::Result<(Operation<&[u8]>, &[
         .map_err(|error| create_damage_error(format!("malformed log operation: {error}")))
 }
 
+impl Location {
+    pub fn read_entry(self, segment: &Segment, buffer: &mut Vec<u8>) -> io::Result<LogEntry> {
+        let Operation::PutEntry { term, kind, payload, .. } =
+            self.read_operation(segment, buffer)?
+        else {
+            unreachable!("the location is that of an entry");
+        };
+        Ok(LogEntry { term, kind, payload: Bytes::copy_from_slice(payload) })
+    }
+
+    fn read_operation<'a>(
+        self,
+        segment: &Segment,
+        buffer: &'a mut Vec<u8>,
+    ) -> io::Result<Operation<&'a [u8]>> {
+        let Self { segment_number, offset, byte_count, checksum } = self;
+        buffer.resize(byte_count as usize, 0);
+        segment.file.read_exact_at(buffer, offset).map_err(classify_read_error)?;
+        if crc32fast::hash(buffer) != checksum {
+            let message =
+                format!("checksum mismatch at offset={offset} of segment={segment_number}");
+            return Err(create_damage_error(message));
+        }
+        Ok(decode_operation(buffer)?.0)
+    }
+}
+
 impl LogIndex {
     pub fn push_segment(&mut self, segment: Segment) {
         let usage = SegmentUsage { segment: Arc::new(segment), written_bytes: 0, live_bytes: 0 };
@@ -167,13 +194,13 @@ impl LogIndex {
         .copied()
     }
 
+    pub fn locate_entry(&self, shard: ShardId, index: u64) -> Option<(Location, Arc<Segment>)> {
+        let location = *self.entries.get(&shard)?.get(&index)?;
+        Some((location, self.segments[&location.segment_number].segment.clone()))
+    }
+
     pub fn read_entry(&self, location: Location, buffer: &mut Vec<u8>) -> io::Result<LogEntry> {
-        let Operation::PutEntry { term, kind, payload, .. } =
-            self.read_operation(location, buffer)?
-        else {
-            unreachable!("the location is that of an entry");
-        };
-        Ok(LogEntry { term, kind, payload: Bytes::copy_from_slice(payload) })
+        location.read_entry(&self.segments[&location.segment_number].segment, buffer)
     }
 
     /// Replaces the contents of `buffer` with the encoded operation, and verifies its checksum.
@@ -182,15 +209,6 @@ impl LogIndex {
         location: Location,
         buffer: &'a mut Vec<u8>,
     ) -> io::Result<Operation<&'a [u8]>> {
-        let Location { segment_number, offset, byte_count, checksum } = location;
-        buffer.resize(byte_count as usize, 0);
-        let file = &self.segments[&segment_number].segment.file;
-        file.read_exact_at(buffer, offset).map_err(classify_read_error)?;
-        if crc32fast::hash(buffer) != checksum {
-            let message =
-                format!("checksum mismatch at offset={offset} of segment={segment_number}");
-            return Err(create_damage_error(message));
-        }
-        Ok(decode_operation(buffer)?.0)
+        location.read_operation(&self.segments[&location.segment_number].segment, buffer)
     }
 }

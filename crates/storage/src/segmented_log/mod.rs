@@ -252,8 +252,17 @@ impl LogStore for SegmentedLogHandle {
     }
 
     fn find_entry(&self, shard: ShardId, entry_index: u64) -> Option<LogEntry> {
-        let index = self.shared.index.read();
-        index.read_entry(*index.entries.get(&shard)?.get(&entry_index)?, &mut Vec::new()).ok()
+        let mut failed_location = None;
+        loop {
+            // Every commit waits for this lock, so the read, which may be slow, is outside it.
+            let (location, segment) = self.shared.index.read().locate_entry(shard, entry_index)?;
+            match location.read_entry(&segment, &mut Vec::new()) {
+                Ok(entry) => return Some(entry),
+                // The writer may have relocated the entry and reused the segment's file.
+                Err(_) if failed_location != Some(location) => failed_location = Some(location),
+                Err(_) => return None,
+            }
+        }
     }
 
     fn get_metadata(&self, key: &str) -> Option<Bytes> {
