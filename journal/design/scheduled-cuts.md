@@ -45,6 +45,8 @@ Each is one run, and the final ones had automatic placement off. Two guesses wer
 - **Three samples make a narrow window.** A node's ten shards were sampled at once, through a connection that was still opening, so each process's first cut had windows of 37 to 66 ms. Overlapping samples now count once.
 - **A failed cut needs a longer lead time.** Six failures in succession took 5.5 s, although more lead time does not avoid a change of leader at T. It now grows from the seventh.
 
-A budget of 2.5% for a backup token's holds failed the existing test of a token that repeats captures, so it stays at 1/64.
+A budget of 2.5% for a backup token's holds failed the existing test of a token that repeats captures, so it stays at 1/64. Beyond 31 ms of round trip, a command that
+keeps its interval exhausts it. By reasoning, the shards that accept an attempt then add to their debts while others refuse it, so no cut need succeed. Each clock reading now tells the command how long to
+wait, and the command reports the cause. At 100 ms, a simulated leader asks for a cut about every 6.4 s. An operator token keeps the interval, but holds responses for 5% of the time.
 
 Removing the hold fails four tests in `crates/host/tests/cluster`, and removing the marks or the commit fails one each.
