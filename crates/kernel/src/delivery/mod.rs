@@ -5,7 +5,7 @@ pub mod executions;
 pub mod forwarded_rejections;
 mod inbox;
 pub mod kernel_errors;
-mod letter_reports;
+pub(crate) mod letter_reports;
 pub mod one_way_results;
 pub mod routing;
 mod shadow;

@@ -35,6 +35,7 @@ impl Counters {
 
 pub struct ActivityMeter {
     pub traps: super::recent_traps::RecentTraps,
+    pub letter_report: crate::delivery::letter_reports::LetterReport,
     start_time: MonotonicTime,
     components: FxHashMap<HolderId, Counters>,
     pub modules: ModuleMethods,
@@ -47,6 +48,7 @@ impl ActivityMeter {
             components: FxHashMap::default(),
             modules: ModuleMethods::default(),
             traps: Default::default(),
+            letter_report: Default::default(),
         }
     }
 

@@ -12,7 +12,7 @@ use inbound_frames::InboundFrames;
 use open_batch::OpenBatch;
 use vatwork_abi::ModuleHash;
 use vatwork_types::{
-    MonotonicTime, Now, ShardId,
+    Now, ShardId,
     engine::Engine,
     inspect::ShardStatistics,
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
@@ -82,8 +82,6 @@ pub struct Kernel {
     pub(crate) trees: Trees,
     pub(crate) garbage: GarbageQueue,
     pub(crate) statistics: ShardStatistics,
-    /// When the row of `unreported_letters` is removed.
-    pub(crate) letter_report_end: Option<MonotonicTime>,
     pub(crate) activity: ActivityMeter,
 
     pub(crate) batch: OpenBatch,
@@ -155,7 +153,6 @@ impl Kernel {
             sweeper: Sweeper::default(),
             trees: Trees::default(),
             statistics: ShardStatistics::default(),
-            letter_report_end: None,
             activity: ActivityMeter::new(now.monotonic),
             batch: OpenBatch::new(now.monotonic),
             generation,
