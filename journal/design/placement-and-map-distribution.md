@@ -66,3 +66,14 @@ constant is five times a shared shard's, so other shards leave its nodes.
 is created elsewhere under a new ID; during a restore it forms on the other nodes after 10 s. The command then waits up to 5 s for every node to have the new map. A leader that
 was cut off for longer refuses to spawn into the shard, with `UnknownShard`, until it has the map. The Rust client and
 the command line then retry; a component must do so itself.
+
+The controller makes these changes, most urgent first:
+
+| Change | When |
+|---|---|
+| Add or remove a replica | The shard has fewer or more than `replica_count`. The control group has five while five nodes work |
+| Replace a replica | Its node has been down for the replacement timeout (20 s) or is draining |
+| Redirect a move | The leader has not reached the new node for the replacement timeout. The move gets another node or, if there is none, another leader. Placements avoid that link for 15 such timeouts |
+| Spread a shard | Its domains are uneven, or the control group's majority could avoid one shard's nodes |
+| Move a replica | Two nodes' loads differ by more than 1.5 times the replica's. A follower counts a quarter of its shard's rate, so followers leave the leader of a busy shard |
+| Move a leader | The same, for leader loads among the shard's replicas; with automatic placement, also to a node that leads nothing |

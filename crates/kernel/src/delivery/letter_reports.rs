@@ -40,7 +40,8 @@ impl Kernel {
     }
 
     pub(crate) fn expire_letter_report(&mut self) {
-        if self.activity.letter_report.end_time.take_if(|end| *end <= self.now.monotonic).is_some() {
+        if self.activity.letter_report.end_time.take_if(|end| *end <= self.now.monotonic).is_some()
+        {
             self.store.remove(UnreportedLettersKey(()));
             self.batch.request_commit();
         }

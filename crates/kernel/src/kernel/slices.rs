@@ -110,7 +110,8 @@ impl LeaderStateMachine for Kernel {
 
     fn get_next_deadline(&self) -> Option<MonotonicTime> {
         let can_run = self.has_epoch() && !self.is_replication_congested();
-        let commit_times = [self.get_checkpoint_deadline(), self.activity.letter_report.get_deadline()];
+        let commit_times =
+            [self.get_checkpoint_deadline(), self.activity.letter_report.get_deadline()];
         let commit_time = commit_times.into_iter().flatten().min().filter(|_| can_run);
         self.get_work_deadline().into_iter().chain(commit_time).min()
     }
