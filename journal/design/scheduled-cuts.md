@@ -47,6 +47,7 @@ Each is one run, and the final ones had automatic placement off. Two guesses wer
 
 A budget of 2.5% for a backup token's holds failed the existing test of a token that repeats captures, so it stays at 1/64. Beyond 31 ms of round trip, a command that
 keeps its interval exhausts it. By reasoning, the shards that accept an attempt then add to their debts while others refuse it, so no cut need succeed. Each clock reading now tells the command how long to
-wait, and the command reports the cause. At 100 ms, a simulated leader asks for a cut about every 6.4 s. An operator token keeps the interval, but holds responses for 5% of the time.
+wait, and the command reports the cause. Behind a proxy that added 100 ms, 12 shards on 3 nodes gave a cut about every 6.5 s, a largest lag of 7.2 s and no failed attempt, in one run of
+`call --rate 1000`. Its median was 2.6 ms and its p99 61 ms, as expected when over 1% of the time is held. An operator token keeps the interval, but would hold responses for 5% of the time.
 
 Removing the hold fails four tests in `crates/host/tests/cluster`, and removing the marks or the commit fails one each.
