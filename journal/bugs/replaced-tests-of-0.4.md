@@ -66,3 +66,29 @@ Another model read the diffs of those three restorations and of the later test c
 | `joining_nodes_get_an_even_share_of_the_replicas` | Expects six shards and three replicas on each node, instead of two | Each joining node now adds a shard. |
 | `clients/audit_record_lacks_token` | Selects the action that starts with `suspend` | The operator's call of a method of that name now has a record too. |
 | `state/harness.py`, `upgrade_nodes` | Accepts the refusal of old modules in any node's log, instead of node 1's | It failed once at a load average of 270. The logs were gone, so it is an inference from the code that the harness's `stop_nodes` had ended node 1 before it logged the refusal. A follower that had not applied the component's rows would look the same. |
+
+## Streams, scheduled cuts and sites
+
+A model that wrote none of the changes reviewed the diff of each existing test, simulator workload, invariant, limit and seed, up to the commit that pins the encodings of streams. It also wrote the restorations, which no other model has reviewed.
+
+| Test | What it no longer checks | State |
+|---|---|---|
+| The simulator's wait for unfinished moves | A run with `--moves` in which no route has been committed yet. | Restored. |
+| `shard_captures_before_it_accepts_a_message_sent_after_the_cut`, deleted | That a resent read gets the same chunk from RocksDB. Its replacement has the memory store, and skipped the check of the channels if the sender's capture failed. | Both restored, the first as `resent_read_of_an_image_gets_the_same_chunk`. |
+| `no_client_sees_an_effect_after_the_capture_until_the_shard_resumes`, replaced | That a resend of the step which ends the hold gets the same answer. | Restored for `Capture`. |
+| `token_that_repeats_captures_delays_few_calls_and_no_other_backup` | That the operator's next cut can hold responses: it had no window. The token's 300 cuts also have no image now. | The window is restored. |
+| `expected_failure_of_termination_whose_waiters_have_moved`, replaced | That moved waiters at most double the items of a shared proof. **That assertion would still fail.** The replacements bound the work and reads of the waiters' shard, which is [the bug](termination-after-moves.md), but by the kernel's own estimate, and left the items unbounded. | A limit of three times, chosen after the result, detects growth. The known issue was removed without a new measurement on 80 machines. |
+| The simulator's backup | Captures that are up to 300 ms apart, with traffic between them. They are now only as far apart as the clocks are uncertain. | Without marks, seeds 3, 111 and 203 still fail. **Without the hold, none of the first 600 fails** with `--backup-token`; [seed 144 once did](../design/planted-bugs.md). Open: only the scripted tests detect that. |
+| The simulator's recorder | That an execution commits at most once, after the first committed route of a run without `--moves`. The exemption covers every component, not only the moved one. | Accepted: such a run failed falsely before. It applied to one of some hundred runs. |
+| The simulator's leak check | Nothing that it did. It exempts the new tables `stream_chunks` and `stream_epochs`, so it cannot show that retention frees them. | Kernel tests cover retention. |
+| The simulator's `--streams` | A migration appends no event in a run with a storage quota, because the model cannot predict that refusal. | Open: no test of streams has that case. |
+| The recount's check of reference trees | That a shard is in the tree of each root that a keyed HTTP session or a closed session imports. It uses the kernel's own predicate. | Follows from [weak imports](../design/following-moves.md#weak-imports). The simulator has no such requests. |
+| The simulator's seeds | Half of all runs now vary the machines' load, and runs with automatic placement have more traffic. No seed or limit was dropped, but a listed seed such as 880 may no longer reach its original schedule. | Accepted. |
+
+The three tests of the hold budget, the overlapping cuts, `replacement_does_not_serve_if_a_frame_of_the_lost_shard_arrived_after_the_cut` and `completed_trades_leave_no_rows_but_their_events` are as strict as the originals.
+
+| Other gap | State |
+|---|---|
+| A machine that is 60% busy has a pipeline depth of 1, so tests with real processes on a busy machine do not cover the default of 2. | Open. Half of the simulator's runs now cross that threshold. |
+| No test shows that a hub chooses no relay that is short of packets (`is_short_of_packets`). | Open. |
+| The limits of the new tests in `sites.rs` were raised after their first results: the outage from 300 to 350 ms, the steady latency by 10 ms, and the failback from 8 to 10 s. | They record today's behaviour, and are no independent targets. |

@@ -66,3 +66,18 @@ On one busy machine, four seeds lost 0.8, 1.2, 1.2 and 2.0 s of commits, and set
 The loss is measured from the newest restored event to the last answer of the cluster, which is polled about five times a second.
 
 In that benchmark the buyer's account appends the event. The contract is the commit point, but it would append one event in its life, so no reordering could be detected.
+
+## On real processes
+
+Another model ran `bench lifecycle` at 100 trades a second on one overloaded machine, without a delay between sites, and once for each row. The checker passed each time, and no deadline was missed.
+
+| Nodes by site | Faults and commands | Longest call |
+|---|---|---|
+| 2 + 2 + 1 | Each site killed, and paused, for at least 28 s | 1.2 s |
+| 4 + 2 + 1, 80 shards | The only primary node killed; another primary domain; a site paused | 1.0 s |
+| 2 + 2, three replicas | A third site added, made primary, drained and removed | 1.4 s |
+| 3 + 1 + 1, then 3 + 2 + 1 | The primary site wiped; another killed, and one of its nodes removed | 0.3 s |
+
+- `a@east b@East c@west` counted as three domains, which hid the warning about the site's loss. `cluster status` now names such a pair, and `cluster init` refuses an empty domain.
+- A primary domain of one starved node led only about half of the 80 shards, and handed 33 of them to one follower at once.
+- A new leader of the control group starts the replacement timeout again, so a repair that moves that leader can pause for 20 s.

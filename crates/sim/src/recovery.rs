@@ -235,12 +235,10 @@ impl Simulation {
     }
 
     fn find_unfinished_move(&self) -> Option<String> {
-        let Workload { cluster, modules, .. } = &self.workload;
-        modules
-            .recorder
-            .borrow()
-            .has_moves
-            .then(|| audit_reference_counts(cluster).unfinished_moves.pop())?
+        let Workload { cluster, scenario, modules, .. } = &self.workload;
+        // The recorder misses a move that stops before it has committed a route.
+        let has_moves = scenario.has_moves() || modules.recorder.borrow().has_moves;
+        has_moves.then(|| audit_reference_counts(cluster).unfinished_moves.pop())?
     }
 
     fn record_statistics(&mut self) {

@@ -20,7 +20,7 @@ use vatwork_backup::{Cluster, Progress, restore_backup, write_backup};
 use vatwork_client::{Client, Error, Operator, Reference};
 use vatwork_types::{
     ComponentId, ShardId,
-    backup::{BackupRequest, CutId, CutStep},
+    backup::{BackupRequest, BackupResponse, CutId, CutStep},
     request::{RequestBody, RequestError, Response},
 };
 
@@ -147,6 +147,25 @@ async fn trades_in_flight_at_a_backup_complete_on_a_smaller_cluster() {
 async fn run_cut_step(client: &Client, shard: ShardId, step: CutStep) -> Result<Response, Error> {
     let body = RequestBody::Backup(shard, BackupRequest::Cut(CutId(1), step));
     client.send_request(ClientRequest::Routed(body)).await
+}
+
+#[tokio::test]
+async fn resent_read_of_an_image_gets_the_same_chunk() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm --shard 2");
+    let client = cluster.connect().await;
+    let run_step = async |step| run_cut_step(&client, ShardId(2), step).await.unwrap();
+    run_step(CutStep::Prepare).await;
+    run_step(CutStep::Capture { window: None, has_image: true }).await;
+    for chunk_index in 0.. {
+        let response = run_step(CutStep::Read { chunk_index }).await;
+        assert_eq!(run_step(CutStep::Read { chunk_index }).await, response);
+        if !matches!(response, Response::Backup(BackupResponse::Chunk(_))) {
+            assert_eq!(response, Response::Done);
+            assert!(chunk_index > 0);
+            break;
+        }
+    }
 }
 
 #[test]

@@ -106,14 +106,17 @@ fn start_counter() -> (Cluster, Counter) {
 #[test]
 fn response_is_held_only_within_the_window_and_without_a_further_request() {
     let (mut cluster, mut counter) = start_counter();
-    let capture_id = schedule_capture(&mut cluster, ShardId(1), CutId(1), [50, 150]);
+    let (cut, window) = ((ShardId(1), CutId(1)), create_window(&mut cluster, ShardId(1), [50, 150]));
+    let capture_id = submit_capture(&mut cluster, OPERATOR, cut, window);
     for (duration_ms, is_answered) in [(60, true), (80, false), (20, true)] {
         let request_id = counter.submit_increment(&mut cluster);
         cluster.run_for(Duration::from_millis(duration_ms));
         assert_eq!(cluster.has_response(request_id), is_answered, "duration_ms={duration_ms}");
     }
-    assert!(wait_for_capture(&mut cluster, capture_id).is_some());
+    let capture = wait_for_capture(&mut cluster, capture_id).unwrap();
     counter.verify_increments(&mut cluster);
+    let resend_id = submit_capture(&mut cluster, OPERATOR, cut, window);
+    assert!(wait_for_capture(&mut cluster, resend_id) == Some(capture), "a resend differs");
 }
 
 /// The client calls shard 1 after its capture, and then shard 2. Both windows contain one instant.
@@ -154,7 +157,7 @@ fn shard_captures_before_it_accepts_a_marked_frame_or_refuses_the_cut() {
         let receiver_id = receiver_id.unwrap_or_else(|| submit_receiver(&mut cluster));
 
         let captures = [sender_id, receiver_id].map(|id| wait_for_capture(&mut cluster, id));
-        assert_eq!(captures[1].is_some(), is_receiver_scheduled);
+        assert_eq!(captures.each_ref().map(Option::is_some), [true, is_receiver_scheduled]);
         if let [Some(sender), Some(receiver)] = captures {
             let mut checker = CutChecker::new(shards);
             for (shard, capture) in shards.into_iter().zip([sender, receiver]) {
@@ -299,6 +302,8 @@ fn token_that_repeats_captures_delays_few_calls_and_no_other_backup() {
 
     let start_time = cluster.time;
     capture_image(&mut cluster, CutId(1000));
+    let capture_id = schedule_capture(&mut cluster, ShardId(1), CutId(1001), [10, 30]);
+    assert!(wait_for_capture(&mut cluster, capture_id).is_some());
     assert!(cluster.time < start_time + Duration::from_secs(1));
 }
 

@@ -83,7 +83,8 @@ struct TerminationCost {
     /// These two are of the market's shard, whose cache is empty.
     work_ns: u64,
     read_count: u64,
-    /// Of all shards.
+    /// These two are of all shards.
+    item_count: usize,
     frame_bytes: usize,
 }
 
@@ -123,14 +124,17 @@ fn measure_termination(
     let (initial_work_ns, initial_read_count) = read_totals(&mut scenario.client);
     let arguments = TerminateArguments { reason: "test".into() };
     scenario.submit_call(contracts[0].admin, TERMINATE, arguments);
-    let mut frame_bytes = 0;
+    let (mut item_count, mut frame_bytes) = (0, 0);
     scenario.client.run_until(|cluster| {
-        frame_bytes += cluster.frames.iter().map(|(_, _, frame)| frame.len()).sum::<usize>();
+        for (_, _, frame) in &cluster.frames {
+            frame_bytes += frame.len();
+            vatwork_kernel::edit_frame_items(frame, |items| item_count += items.len());
+        }
         cluster.get_statistics(MARKET_SHARD).notification_count == 2 * WAITER_COUNT as u64
     });
     let (work_ns, read_count) = read_totals(&mut scenario.client);
     let (work_ns, read_count) = (work_ns - initial_work_ns, read_count - initial_read_count);
-    TerminationCost { work_ns, read_count, frame_bytes }
+    TerminationCost { work_ns, read_count, item_count, frame_bytes }
 }
 
 #[test]
@@ -149,4 +153,12 @@ fn termination_costs_the_shard_of_its_waiters_little_more_if_they_have_moved_the
 fn frames_of_a_private_proof_do_not_grow_with_the_watches_of_moved_waiters() {
     let [few, many] = [2, 40].map(|contract_count| measure_termination(4..9, contract_count, true));
     assert!(4 * many.frame_bytes <= 5 * few.frame_bytes, "few={few:?} many={many:?}");
+}
+
+/// The limit only detects growth: the factor was 3.5 before moved waiters saved a round trip, and has never been 2.
+#[test]
+fn moved_waiters_at_most_triple_the_items_of_a_shared_proof() {
+    let [unmoved, moved] = [3..4, 4..9].map(|homes| measure_termination(homes, 10, false));
+    println!("moved={moved:?} unmoved={unmoved:?}");
+    assert!(moved.item_count <= 3 * unmoved.item_count);
 }
