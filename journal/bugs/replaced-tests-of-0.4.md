@@ -69,7 +69,7 @@ Another model read the diffs of those three restorations and of the later test c
 
 ## Streams, scheduled cuts and sites
 
-A model that wrote none of the changes reviewed the diff of each existing test, simulator workload, invariant, limit and seed, up to the commit that pins the encodings of streams. It also wrote the restorations, which no other model has reviewed.
+A model that wrote none of the changes reviewed the diff of each existing test, simulator workload, invariant, limit and seed, up to the commit that bounds the round trips of queued decrements. It also wrote the restorations, which no other model has reviewed.
 
 | Test | What it no longer checks | State |
 |---|---|---|
@@ -83,6 +83,7 @@ A model that wrote none of the changes reviewed the diff of each existing test, 
 | The simulator's leak check | Nothing that it did. It exempts the new tables `stream_chunks` and `stream_epochs`, so it cannot show that retention frees them. | Kernel tests cover retention. |
 | The simulator's `--streams` | A migration appends no event in a run with a storage quota, because the model cannot predict that refusal. | Open: no test of streams has that case. |
 | The recount's check of reference trees | That a shard is in the tree of each root that a keyed HTTP session or a closed session imports. It uses the kernel's own predicate. | Follows from [weak imports](../design/following-moves.md#weak-imports). The simulator has no such requests. |
+| The simulator's keyed commands | That no resend is refused as a conflict. A refusal with an unknown outcome now passes, and no outcome is checked for it. | Accepted: the request must be older than the retention of results. |
 | The simulator's seeds | Half of all runs now vary the machines' load, and runs with automatic placement have more traffic. No seed or limit was dropped, but a listed seed such as 880 may no longer reach its original schedule. | Accepted. |
 
 The three tests of the hold budget, the overlapping cuts, `replacement_does_not_serve_if_a_frame_of_the_lost_shard_arrived_after_the_cut` and `completed_trades_leave_no_rows_but_their_events` are as strict as the originals.

@@ -159,6 +159,8 @@ fn invalid_invocations_name_the_cause_and_leave_the_node_running() {
     workspace.expect_error("cluster up --data-dir data --replicas 6", "replica_count=6");
     workspace.expect_error("cluster init --output-dir data localhost localhost", "is repeated");
     workspace.expect_error("cluster init --output-dir data a/b", "host=\"a/b\"");
+    workspace
+        .expect_error("cluster init --output-dir data localhost@", "domain after `@` is empty");
     let (cluster, _) = workspace.start_cluster(1);
     workspace.expect_error("cluster up --data-dir data --shards 9", "shard_count=9");
     workspace.expect_error("cluster init --output-dir data localhost", "already holds a cluster");

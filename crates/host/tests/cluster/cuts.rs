@@ -106,7 +106,8 @@ fn start_counter() -> (Cluster, Counter) {
 #[test]
 fn response_is_held_only_within_the_window_and_without_a_further_request() {
     let (mut cluster, mut counter) = start_counter();
-    let (cut, window) = ((ShardId(1), CutId(1)), create_window(&mut cluster, ShardId(1), [50, 150]));
+    let (cut, window) =
+        ((ShardId(1), CutId(1)), create_window(&mut cluster, ShardId(1), [50, 150]));
     let capture_id = submit_capture(&mut cluster, OPERATOR, cut, window);
     for (duration_ms, is_answered) in [(60, true), (80, false), (20, true)] {
         let request_id = counter.submit_increment(&mut cluster);

@@ -1,5 +1,7 @@
 //! `vatwork cluster set-primary-domain`, and the warnings about failure domains.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use serde_json::json;
 use vatwork_launcher::LOCAL_FAILURE_DOMAIN;
@@ -67,7 +69,20 @@ pub fn list_domain_warnings(map: &ClusterMap) -> Vec<String> {
              `vatwork cluster set-primary-domain`"
         ));
     }
+    warnings.extend(describe_similar_domains(map));
     warnings
+}
+
+/// A second spelling makes one site count as two domains, which hides the warning about its loss.
+fn describe_similar_domains(map: &ClusterMap) -> Option<String> {
+    let mut spellings = BTreeMap::new();
+    map.count_nodes_by_domain().into_keys().find_map(|domain| {
+        let other = spellings.insert(domain.trim().to_lowercase(), domain)?;
+        Some(format!(
+            "the failure domains {other:?} and {domain:?} count as two: if they fail together, \
+             correct failure_domain in node.toml, and restart that node"
+        ))
+    })
 }
 
 fn describe_remedy(map: &ClusterMap) -> String {
@@ -133,6 +148,12 @@ mod tests {
                 assert!(warning.contains(&risk) && warning.contains(remedy), "{warning}");
             }
         }
+    }
+
+    #[test]
+    fn domains_that_differ_only_in_case_are_named() {
+        let warnings = list_domain_warnings(&create_map("aAb", 3));
+        assert!(matches!(&warnings[..], [text] if text.contains("\"A\" and \"a\" count as two")));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU16, path::PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use vatwork_launcher::{ClusterDirectory, ClusterShape, NodeSpecification};
 use vatwork_node::{Address, Member};
@@ -82,6 +82,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 fn specify_node(arguments: &Arguments, id: NodeId, text: &str) -> Result<NodeSpecification> {
     let (host, failure_domain) = text.split_once('@').unwrap_or((text, text));
+    ensure!(!text.trim_end().ends_with('@'), "the failure domain after `@` is empty");
     let member = Member {
         id,
         peer_address: join_address(host, arguments.peer_port)?,
