@@ -78,7 +78,7 @@ A model that wrote none of the changes reviewed the diff of each existing test, 
 | `no_client_sees_an_effect_after_the_capture_until_the_shard_resumes`, replaced | That a resend of the step which ends the hold gets the same answer. | Restored for `Capture`. |
 | `token_that_repeats_captures_delays_few_calls_and_no_other_backup` | That the operator's next cut can hold responses: it had no window. The token's 300 cuts also have no image now. | The window is restored. |
 | `expected_failure_of_termination_whose_waiters_have_moved`, replaced | That moved waiters at most double the items of a shared proof. **That assertion would still fail.** The replacements bound the work and reads of the waiters' shard, which is [the bug](termination-after-moves.md), but by the kernel's own estimate, and left the items unbounded. | A limit of three times, chosen after the result, detects growth. The known issue was removed without a new measurement on 80 machines. |
-| The simulator's backup | Captures that are up to 300 ms apart, with traffic between them. They are now only as far apart as the clocks are uncertain. | Without marks, seeds 3, 111 and 203 still fail. **Without the hold, none of the first 600 fails** with `--backup-token`; [seed 144 once did](../design/planted-bugs.md). Open: only the scripted tests detect that. |
+| The simulator's backup | Captures that are up to 300 ms apart, with traffic between them. They are now only as far apart as the clocks are uncertain. | Without marks, seeds 3, 111 and 203 still fail. **Without the hold, none of the first 3,000 fails** with `--backup-token`; [seed 144 once did](../design/planted-bugs.md). Open: only the scripted tests detect that. Windows that begin up to 300 ms early would probably restore it, but were not tried. |
 | The simulator's recorder | That an execution commits at most once, after the first committed route of a run without `--moves`. The exemption covers every component, not only the moved one. | Accepted: such a run failed falsely before. It applied to one of some hundred runs. |
 | The simulator's leak check | Nothing that it did. It exempts the new tables `stream_chunks` and `stream_epochs`, so it cannot show that retention frees them. | Kernel tests cover retention. |
 | The simulator's `--streams` | A migration appends no event in a run with a storage quota, because the model cannot predict that refusal. | Open: no test of streams has that case. |
