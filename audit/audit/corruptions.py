@@ -183,6 +183,10 @@ def continue_after_undone_event(record: dict) -> None:
     consumer.update(error=None, events=[*list_events(record, "ledger")[:-1], undone_event])
 
 
+def renumber_backed_up_event(record: dict) -> None:
+    next(consumer for consumer in record["old_consumers"] if consumer["only_backed_up"])["events"][0]["id"] = "another"
+
+
 def reuse_undone_name(record: dict) -> None:
     old_event, new_event = (
         [event for event in list_events(record, "ledger", field) if event["body"]["fields"][0] == "name"][-1]
@@ -250,6 +254,7 @@ CUT_CORRUPTIONS = [
 RESTORE_CORRUPTIONS = [
     Corruption(invalidate_backed_up_cursor, check_old_cursors, "cursor"),
     Corruption(continue_after_undone_event, check_old_cursors, "stream"),
+    Corruption(renumber_backed_up_event, check_old_cursors, "event id"),
     Corruption(reuse_undone_name, check_both_histories, "name"),
 ]
 SURVIVOR_CORRUPTIONS = [

@@ -63,6 +63,8 @@ def check_old_cursors(record: dict) -> Iterator[str]:
             if new_count := len(consumer["events"]) - event_count:
                 yield f"cursor: consumer={consumer['name']} got {new_count} events before its error"
     consumers = [consumer for consumer in record["old_consumers"] if consumer["name"] not in invalidated_names]
+    # An event keeps its ID in the restored cluster.
+    consumers += [consumer | {"name": f"new-{consumer['name']}"} for consumer in record["consumers"]]
     yield from StreamChecker(record | {"consumers": consumers}).find_violations()
 
 

@@ -42,7 +42,14 @@ class StreamChecker:
         for (name, stream), events in events_by_consumer.items():
             check_stream = self.check_ledger if stream == "ledger" else self.check_contracts
             yield from (f"stream: consumer={name}: {problem}" for problem in check_stream(events))
-        yield from check_identities([event for consumer in self.consumers for event in consumer["events"]])
+        events = [event for consumer in self.consumers for event in consumer["events"]]
+        yield from check_identities(events)
+        event_ids: dict[tuple[str, int], str] = {}
+        for event in events:
+            if (first_id := event_ids.setdefault((event["component"], event["body"]["index"]), event["id"])) != event[
+                "id"
+            ]:
+                yield f"event id: another consumer has id={first_id} for {event}"
 
     def describe_event(self, event: dict) -> tuple:
         body = event["body"]

@@ -207,12 +207,12 @@ async def repeat_keys(context: Context, trading: TradeWorkload, cut_s: float) ->
 
 async def require_foreign_archive_refusal(context: Context, archive: Path) -> None:
     """A backup of the restored cluster must not replace the cuts of the original one."""
-    try:
+    output = "it still runs"
+    with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(RECOVERY_TIMEOUT_S / 4):
-            result = await context.cluster.run_command("backup", archive, "--continuous")
-        context.log_event(f"a backup into the original's archive has exit_code={result.exit_code}: {result.stderr}")
-    except TimeoutError:
-        context.record_violation("backup: the restored cluster's backup runs in the original's archive")
+            output = (await context.cluster.run_command("backup", archive, "--continuous")).stderr
+    if "another cluster" not in output:
+        context.record_violation(f"backup: a backup into the original's archive was not refused: {output}")
 
 
 async def restore_archive(context: Context, trading: TradeWorkload, archive: Path, *flags: str) -> Cluster:
