@@ -40,7 +40,7 @@ The check is the name of a violation. Each run corrupts its own record, and fail
 | A cut has no effect without its cause, even one that a client carried; `--at` has nothing later | backup | `cut`: whatever was acknowledged before a restored request began is restored | Held |
 | A site's loss costs at most 5 s | backup | `recovery point` | Held |
 | After a restore, kept tokens and keys work, trades in flight finish, and an interrupted rollout resumes | backup | The checks above, on each restored cluster | Held |
-| A cursor of backed-up events continues; a later one gets an error before any event | streams | `cursor`, `stream` | Held |
+| A cursor of backed-up events continues, and they keep their IDs; a later one gets an error before any event | streams | `cursor`, `stream`, `event id` | Held |
 | A restored cluster reuses no name, and cannot back up into the original's archive | backup | `name` over both histories, `backup` | Held |
 | A forced recovery or a replacement gives no proof, and intact shards lose nothing | operations | `termination`, `settlement`, `loss`, `idempotency`, `stream` | Held |
 
@@ -51,13 +51,28 @@ The check is the name of a violation. Each run corrupts its own record, and fail
 | A hub's 200,000 rejections cause no storm, and 3 million references no stall; every latency and rate | [Benchmarks](../../docs/performance.md). `sweep-crash` checks the outcomes of 24,000. |
 | G7, tokens' grants and limits | The product's own tests only |
 | Fencing, unknown outcomes, added fields, `#[on_restore]`, trees, damaged files, membership, resizing, earlier releases' data | The audit's other scenarios |
-| A stream's retention, the archive's size bound, `--successor-of`, and the Rust, gRPC and command-line readers | The product's own tests only |
+| A stream's retention, the archive's size bound, `--successor-of`, `--secondary`, and the Rust, gRPC and command-line readers | The product's own tests only |
 | A real power loss, clock steps, full disks, several sites | Not possible with local processes and SIGKILL |
 
 ## Runs
 
-See below.
+`scripts/audit --jobs 1 --seed N combined combined-rewind combined-loss` takes about 160, 120 and 110 s on 32 cores with a load average of 100 to 200.
+
+| Commit | Runs | Violations | Lost with the site, in `combined` |
+|---|---|---|---|
+| a14fe58f | Seeds 1, 101 and 102 of a draft without streams and backup | None | |
+| 27a336ce to 54a3e629 | `combined` 1, `combined-rewind` 5, `combined-loss` 1 to 5 | Finding 1, in each of the three runs that replaced a shard | 1.2 s |
+| eabee751 | Seeds 11 and 12 of all three | None | 0.6 and 1.7 s |
+| e0bff743 | Seed 21 of all three, and `combined` 22 | None. The other two runs of seed 22 crashed, because the Python client's source was updated under them. | 1.1 and 0.3 s |
+| 425aad05 | Seed 22 of all three | None | 2.0 s |
+
+The last twelve complete runs of all three had 88 faults, 68 kills of the backup, 378 requested moves, 163 rollouts, 16 restores and 130 corruptions, all detected.
+They checked 175,000 operations and 912,000 events, counting each again after a restore. Only one replaced a shard; the others' forced replicas served.
+`combined-rewind` lost 0.2 to 10 s. It kills the backup every few seconds amid faults, so it checks no bound.
 
 ## Findings
 
-1. While one shard waited for `replace-shards`, every read of a stream failed with `conflict`, so the intact shards' events stopped too.
+1. While one shard waited for `replace-shards`, every read of a stream failed with `conflict`, so the intact shards' events stopped too. Fixed in 80337faa.
+2. The manual said that a page without `has_more` has reached the end. A moved component's events travel to its home after the call is answered: 2 of 300 reads right after a response lacked
+   its event, against none before the move. The manual now says so.
+3. The manual offered an event's ID as an idempotency key. A delivery that runs again after a restore gets a new one, so that needs `only_backed_up`. The manual now says so.
