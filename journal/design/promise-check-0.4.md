@@ -66,7 +66,7 @@ The check is the name of a violation. Each run corrupts its own record, and fail
 | e0bff743 | Seed 21 of all three, and `combined` 22 | None. The other two runs of seed 22 crashed, because the Python client's source was updated under them. | 1.1 and 0.3 s |
 | 425aad05 | Seed 22 of all three | None | 2.0 s |
 
-The last twelve complete runs of all three had 88 faults, 68 kills of the backup, 378 requested moves, 163 rollouts, 16 restores and 130 corruptions, all detected.
+The three scenarios with seeds 11, 12, 21 and 22 had 88 faults, 68 kills of the backup, 378 requested moves, 16 restores and 130 corruptions, all detected.
 They checked 175,000 operations and 912,000 events, counting each again after a restore. Only one replaced a shard; the others' forced replicas served.
 `combined-rewind` lost 0.2 to 10 s. It kills the backup every few seconds amid faults, so it checks no bound.
 
