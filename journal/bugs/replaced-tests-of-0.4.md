@@ -69,7 +69,7 @@ Another model read the diffs of those three restorations and of the later test c
 
 ## Streams, scheduled cuts and sites
 
-A model that wrote none of the changes reviewed the diff of each existing test, simulator workload, invariant, limit and seed, up to the commit that bounds the round trips of queued decrements. It also wrote the restorations, which no other model has reviewed.
+A model that wrote none of the changes reviewed the diff of each existing test, simulator workload, invariant, limit and seed, up to the commit that bounds the round trips of queued decrements. It also wrote the restorations, which [another model has reviewed](#review-of-those-restorations).
 
 | Test | What it no longer checks | State |
 |---|---|---|
@@ -78,7 +78,7 @@ A model that wrote none of the changes reviewed the diff of each existing test, 
 | `no_client_sees_an_effect_after_the_capture_until_the_shard_resumes`, replaced | That a resend of the step which ends the hold gets the same answer. | Restored for `Capture`. |
 | `token_that_repeats_captures_delays_few_calls_and_no_other_backup` | That the operator's next cut can hold responses: it had no window. The token's 300 cuts also have no image now. | The window is restored. |
 | `expected_failure_of_termination_whose_waiters_have_moved`, replaced | That moved waiters at most double the items of a shared proof. **That assertion would still fail.** The replacements bound the work and reads of the waiters' shard, which is [the bug](termination-after-moves.md), but by the kernel's own estimate, and left the items unbounded. | A limit of three times, chosen after the result, detects growth. The known issue was removed without a new measurement on 80 machines. |
-| The simulator's backup | Captures that are up to 300 ms apart, with traffic between them. They are now only as far apart as the clocks are uncertain. | Without marks, seeds 3, 111 and 203 still fail. **Without the hold, none of the first 3,000 fails** with `--backup-token`; [seed 144 once did](../design/planted-bugs.md). Open: only the scripted tests detect that. Windows that begin up to 300 ms early would probably restore it, but were not tried. |
+| The simulator's backup | Captures that are up to 300 ms apart, with traffic between them. They were only as far apart as the clocks are uncertain. | Without the hold, none of the first 3,000 seeds failed with `--backup-token`. [Restored](#the-simulators-check-of-the-hold). |
 | The simulator's recorder | That an execution commits at most once, after the first committed route of a run without `--moves`. The exemption covers every component, not only the moved one. | Accepted: such a run failed falsely before. It applied to one of some hundred runs. |
 | The simulator's leak check | Nothing that it did. It exempts the new tables `stream_chunks` and `stream_epochs`, so it cannot show that retention frees them. | Kernel tests cover retention. |
 | The simulator's `--streams` | A migration appends no event in a run with a storage quota, because the model cannot predict that refusal. | Open: no test of streams has that case. |
@@ -93,3 +93,29 @@ The three tests of the hold budget, the overlapping cuts, `replacement_does_not_
 | A machine that is 60% busy has a pipeline depth of 1, so tests with real processes on a busy machine do not cover the default of 2. | Open. Half of the simulator's runs now cross that threshold. |
 | No test shows that a hub chooses no relay that is short of packets (`is_short_of_packets`). | Open. |
 | The limits of the new tests in `sites.rs` were raised after their first results: the outage from 300 to 350 ms, the steady latency by 10 ms, and the failback from 8 to 10 s. | They record today's behaviour, and are no independent targets. |
+
+### Review of those restorations
+
+A model that wrote none of them compared commit fb6c8fd1 with the original tests. It ran only the simulator's change.
+
+- The checks of a resent read, a resent `Capture`, the sender's capture, the operator's window and unfinished moves are at least as strict as the originals.
+- `moved_waiters_at_most_triple_the_items_of_a_shared_proof` has the original's 40 waiters and 10 contracts, and adds a restart of the leader. Its limit is weaker, as the table says.
+- Commit 48a93bc8 adds two checks of failure domains and reformats one test, and fc6f4449 changes only this file. Neither restores or weakens a check.
+
+### The simulator's check of the hold
+
+Half of the backup's attempts now extend each end of each group's window by up to 240 ms, and the random traffic precedes each window's own start.
+During every scheduled cut, a client sends commands to the shards in turn, each after the previous response. The cut must hold a prefix of that chain.
+Its commands send no frame, because a mark would order the captures without the hold. The earlier checks remain.
+
+| Planted bug | Windows | Failing seeds of 0 to 599, with `--backup-token` | Without it |
+|---|---|---|---|
+| No hold | Not extended | 8 | Not run |
+| No hold | Extended | 31, first 3, 10 and 29 | 31, first 3, 15 and 22 |
+| No marks | Extended | 17, first 3, 46 and 111 | Not run |
+
+Without the token, all 31 fail at the chain's check. About a fifth of the seeds complete a backup. With the hold, seeds 0 to 2,599 pass with and without `--backup-token`, as do
+CI's seeds with moves, streams and a partial data loss. Each of CI's ranges must reach a cut that splits a chain between two shards.
+
+The first version opened the chain's sessions before `Prepare`. Seeds 163 and 347 then failed, because a forming shard was abandoned and its session was rightly refused with `NotFound`.
+The sessions now open after `Prepare`, which already restarts the attempt in that case. The simulated client still ignores `throttle_ms`, so the simulator does not cover that wait.

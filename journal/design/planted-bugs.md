@@ -40,7 +40,7 @@ A simulation that passes proves little until it is known to fail. Each bug below
 | Frames name no cut | 15 | A cut is inconsistent although no leader changed |
 | The same, and the client does not check the channels | 13 | G1: the cut holds a delivery without its sending |
 | `Capture` replaces the capture that a frame caused | 15 | A cut is inconsistent although no leader changed |
-| A captured shard does not hold its responses | 144 | A cut holds a client's call, but not an earlier one |
+| A captured shard does not hold its responses | 3 | A cut holds a client's command, but not its cause. [31 of 600 seeds fail](../bugs/replaced-tests-of-0.4.md#the-simulators-check-of-the-hold) |
 | Prepare a cut without a commit | none in 1,500 | Only a scripted test: the host's `a_leader_without_a_majority_prepares_no_cut` |
 | Leave the modules out of a backup | 3 | G4: a valid module is unknown |
 | Leave the names out of a backup | 1 | A name was lost |

@@ -12,6 +12,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "backup: changes match an image",
     "backup: holds a delivery that is due",
     "backup: restarted",
+    "backup: splits a chain of commands between shards",
     "checker: G5",
     "checker: G7",
     "delayed rejection",

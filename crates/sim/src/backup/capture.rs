@@ -16,6 +16,7 @@ use vatwork_types::{
 
 use super::{
     Archive, TransientError,
+    chain::CommandChain,
     cuts::{Image, read_cut, read_outline},
     feed::check_changes,
 };
@@ -70,7 +71,8 @@ async fn attempt_backup(
     let commit_log = context.access_workload(|workload| workload.cluster.commit_log.clone()).await;
     let min_counts = commit_log.lock().count_write_sets();
     let initial_terms = commit_log.lock().list_terms_and_memberships();
-    let images = read_cut(context, &read_outline(context).await?.shards).await?;
+    let mut chain = CommandChain::default();
+    let images = read_cut(context, &read_outline(context).await?.shards, &mut chain).await?;
     let chunks = images.iter().map(|(&shard, image)| (shard, image.chunks.clone())).collect();
     let mut archive = Archive { chunks, ..Archive::default() };
     let control_chunks = archive.chunks.remove(&ShardId::CONTROL).into_iter().flatten();
@@ -103,6 +105,7 @@ async fn attempt_backup(
             .expect("a committed write set is well-formed");
         }
     }
+    chain.check_cut(&archive.cut);
     archive.chunks.insert(ShardId::CONTROL, control_chunks);
     Ok((archive, images))
 }

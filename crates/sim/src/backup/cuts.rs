@@ -2,11 +2,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    pin::pin,
     time::Duration,
 };
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{select, try_join_all};
 use rand::Rng;
 use vatwork_control::ClusterOutline;
 use vatwork_types::{
@@ -19,7 +20,7 @@ use vatwork_types::{
     request::Response,
 };
 
-use super::{TransientError, broadcast_step, capture::decode_rows, send_step};
+use super::{TransientError, broadcast_step, capture::decode_rows, chain::CommandChain, send_step};
 use crate::{
     cluster::Delay,
     workload::{TaskContext, Workload},
@@ -29,6 +30,10 @@ use crate::{
 const LEAD_MARGIN: Delay = Delay::new(Duration::from_millis(1), Duration::from_millis(300));
 /// Before the instant of a cut.
 const TRAFFIC_LEAD: Delay = Delay::from_micros(100, 30_000);
+/// Of an attempt whose round trips are slow and uneven, as those of a distant or delayed command.
+const WIDE_WINDOW_PROBABILITY: f64 = 0.5;
+/// The most by which such an attempt extends each end of a window.
+const MAX_WINDOW_EXTENSION: Duration = Duration::from_millis(240);
 
 pub(super) struct Image {
     pub capture: GroupCapture,
@@ -71,25 +76,26 @@ pub(super) async fn read_outline(context: &TaskContext) -> Result<ClusterOutline
 pub(super) async fn read_cut(
     context: &TaskContext,
     shards: &BTreeSet<ShardId>,
+    chain: &mut CommandChain,
 ) -> Result<BTreeMap<ShardId, Image>, TransientError> {
     let groups = shards | &BTreeSet::from([ShardId::CONTROL]);
-    let images = read_images(context, &groups, true).await?;
+    let images = read_images(context, &groups, Some(chain)).await?;
     let summary = decode_rows(&images[&ShardId::CONTROL].capture.summary);
     (ClusterOutline::from_rows(&summary).shards == *shards).then_some(images).ok_or(TransientError)
 }
 
-/// Unless `is_scheduled`, each group captures when its request arrives.
+/// `chain` runs during the windows. Without it, each group captures when its request arrives.
 pub(super) async fn read_images(
     context: &TaskContext,
     groups: &BTreeSet<ShardId>,
-    is_scheduled: bool,
+    chain: Option<&mut CommandChain>,
 ) -> Result<BTreeMap<ShardId, Image>, TransientError> {
     let id = CutId(generate_id(context).await);
     let read = async {
         broadcast_step(context, groups, Cut(id, CutStep::Prepare)).await?;
-        let captures = match is_scheduled {
-            true => capture_at_one_instant(context, id, groups).await?,
-            false => {
+        let captures = match chain {
+            Some(chain) => capture_at_one_instant(context, id, groups, chain).await?,
+            None => {
                 let captures =
                     groups.iter().map(|&shard| capture_group(context, shard, id, None, true));
                 try_join_all(captures).await?
@@ -115,7 +121,9 @@ async fn capture_at_one_instant(
     context: &TaskContext,
     id: CutId,
     groups: &BTreeSet<ShardId>,
+    chain: &mut CommandChain,
 ) -> Result<Vec<GroupCapture>, TransientError> {
+    chain.open_sessions(context, groups).await;
     let drift_percent = context
         .access_workload(|workload| workload.cluster.config.timing.max_clock_drift_percent)
         .await;
@@ -134,22 +142,45 @@ async fn capture_at_one_instant(
         assert!(offsets.add_sample(send_time, reading, receive_time), "reading={reading:?}");
     }
     let now = get_time(context).await;
-    let lead_time = now - send_time + sample_delay(context, LEAD_MARGIN).await;
+    let is_wide = context.sample_bool(WIDE_WINDOW_PROBABILITY).await;
+    let max_extension = if is_wide { MAX_WINDOW_EXTENSION } else { Duration::ZERO };
+    let lead_time = now - send_time + max_extension + sample_delay(context, LEAD_MARGIN).await;
     let windows = samples.iter().map(|(reading, _)| {
         let window = offsets.find_window(reading.boot_id, now + lead_time);
         window.filter(|window| window.get_duration() <= MAX_HOLD_DURATION).ok_or(TransientError)
     });
     let windows: Vec<_> = windows.collect::<Result<_, _>>()?;
-    let captures = groups.iter().zip(windows);
-    let captures =
-        captures.map(|(&shard, window)| capture_group(context, shard, id, Some(window), true));
-    let traffic = groups.iter().map(async |_| {
-        let delay = lead_time.saturating_sub(sample_delay(context, TRAFFIC_LEAD).await);
-        context.sleep_for(Delay::new(delay, delay)).await;
-        context.access_workload(add_traffic).await;
-        Ok(())
+    let sleep_for = |duration| context.sleep_for(Delay::new(duration, duration));
+    let captures = groups.iter().zip(windows).map(async |(&shard, window)| {
+        let extended_window = context
+            .access_workload(move |workload| {
+                extend_window(window, max_extension, &mut workload.cluster.random)
+            })
+            .await;
+        let traffic = async {
+            let extension = Duration::from_micros(window.earliest_us - extended_window.earliest_us);
+            let traffic_lead = extension + sample_delay(context, TRAFFIC_LEAD).await;
+            sleep_for(lead_time.saturating_sub(traffic_lead)).await;
+            context.access_workload(add_traffic).await;
+            Ok(())
+        };
+        let capture = capture_group(context, shard, id, Some(extended_window), true);
+        Ok(futures::try_join!(capture, traffic)?.0)
     });
-    Ok(futures::try_join!(try_join_all(captures), try_join_all(traffic))?.0)
+    let commands = async {
+        select(pin!(chain.send_commands(context)), pin!(sleep_for(lead_time + max_extension)))
+            .await;
+        Ok(())
+    };
+    Ok(futures::try_join!(try_join_all(captures), commands)?.0)
+}
+
+/// The result contains `window`, and so the instant of the cut.
+fn extend_window(window: CutWindow, max_extension: Duration, random: &mut impl Rng) -> CutWindow {
+    let max_us = max_extension.min((MAX_HOLD_DURATION - window.get_duration()) / 2).as_micros();
+    let [start_us, end_us] = [(); 2].map(|()| random.random_range(0..=max_us as u64));
+    let earliest_us = window.earliest_us.saturating_sub(start_us);
+    CutWindow { earliest_us, latest_us: window.latest_us + end_us, ..window }
 }
 
 /// Makes it likely that the cut holds work in progress.

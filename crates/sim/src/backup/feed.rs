@@ -29,7 +29,7 @@ pub(super) async fn check_changes(
     send_step(context, shard, Feed(base.capture.holder, id, step)).await?;
     context.access_workload(add_traffic).await;
     context.sleep_for(CUT_INTERVAL).await;
-    let image = &read_images(context, &[shard].into(), false).await?[&shard];
+    let image = &read_images(context, &[shard].into(), None).await?[&shard];
     for holder in [image.capture.holder, base.capture.holder] {
         let to = image.capture.position;
         let create_request =

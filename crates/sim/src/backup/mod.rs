@@ -2,6 +2,7 @@
 //! client needs sockets and timers, and shares its row selection and its consistency check.
 
 mod capture;
+mod chain;
 mod cuts;
 mod feed;
 mod restore;

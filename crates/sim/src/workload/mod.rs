@@ -21,7 +21,11 @@ use vatwork_types::{
 };
 
 use self::tasks::Tasks;
-pub use self::{operations::OPERATION_COUNT, takeover::run_takeovers, tasks::TaskContext};
+pub use self::{
+    operations::OPERATION_COUNT,
+    takeover::{Process, open_session, run_takeovers},
+    tasks::TaskContext,
+};
 use crate::{
     backup::{Archive, run_restore},
     cluster::{Cluster, OPERATOR},

@@ -19,7 +19,7 @@ const PROCESS_COUNT: usize = 4;
 const IDLE_TIMEOUT_S: u32 = 5;
 const CRASH_DELAY: Delay = Delay::from_micros(0, 500);
 
-struct Process {
+pub struct Process {
     id: ProcessId,
     session: SessionId,
     next_sequence: u64,
@@ -28,7 +28,7 @@ struct Process {
 pub async fn run_takeovers(context: &TaskContext) {
     let key = format!("takeover-{}", context.access_workload(Workload::allocate_id).await);
     for _ in 0..PROCESS_COUNT {
-        let Some(mut process) = open_session(context, &key).await else { continue };
+        let Some(mut process) = open_session(context, SHARD, &key).await else { continue };
         for _ in 0..2 {
             match context.send_request(process.create_command()).await {
                 Response::Done => tracing::info!("takeover: the owner's command ran"),
@@ -42,7 +42,7 @@ pub async fn run_takeovers(context: &TaskContext) {
 }
 
 /// Returns `None` if the session expires meanwhile.
-async fn open_session(context: &TaskContext, key: &str) -> Option<Process> {
+pub async fn open_session(context: &TaskContext, shard: ShardId, key: &str) -> Option<Process> {
     let allocate_id =
         async || ProcessId(context.access_workload(Workload::allocate_id).await.into());
     let mut id = allocate_id().await;
@@ -54,7 +54,7 @@ async fn open_session(context: &TaskContext, key: &str) -> Option<Process> {
         process: id,
         options: Default::default(),
     };
-    let mut request = RequestBody::Shard(SHARD, opening);
+    let mut request = RequestBody::Shard(shard, opening);
     loop {
         match context.send_request(request).await {
             Response::SessionOpened { session, next_sequence, owner, .. } if owner == id => {
@@ -80,12 +80,16 @@ fn create_request(
     operation: SessionOperation,
 ) -> RequestBody {
     let options = RequestOptions { process, ..RequestOptions::default() };
-    RequestBody::Shard(SHARD, ShardRequest::Session { session, options, operation })
+    RequestBody::Shard(session.shard, ShardRequest::Session { session, options, operation })
 }
 
 impl Process {
+    pub fn get_next_command_id(&self) -> (SessionId, CommandId) {
+        (self.session, CommandId::Sequence(self.next_sequence))
+    }
+
     /// The command has no effect, and conflicts with another process's under the same number.
-    fn create_command(&mut self) -> RequestBody {
+    pub fn create_command(&mut self) -> RequestBody {
         let names = vec![LocalName { kind: NameKind::Object, epoch: 1, counter: self.id.0 }];
         let (id, command) = (CommandId::Sequence(self.next_sequence), Command::Release { names });
         self.next_sequence += 1;
