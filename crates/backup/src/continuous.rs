@@ -6,7 +6,6 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
-    mem,
     path::Path,
     sync::{
         Arc,
@@ -31,21 +30,18 @@ use vatwork_types::{
 use crate::{
     Cluster,
     capture::ChunkSink,
-    clock::get_unix_time_us,
     confirmations::{Confirmations, create_confirmations, send_confirmations},
-    cut::read_outline,
     directory::{BackgroundJob, DirectoryWriter, PendingCut},
     feed::{ChangeFeed, CutDescription, FeedCheckpoint, is_retryable},
+    primary::approve_confirmations,
 };
 
 /// Each cut briefly holds every shard's responses. This leaves time for a cut and a failed attempt
 /// before the previous cut is 5 s old.
-const CUT_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const CUT_INTERVAL: Duration = Duration::from_secs(2);
 /// A merge also verifies the files, so only a directory with few changes needs this.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(3600);
-const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// A backup whose newest confirmed cut is older counts as stopped, as it does for the alert.
-const MAX_RUNNING_BACKUP_LAG: Duration = Duration::from_secs(60);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum BackupRole {
@@ -111,8 +107,12 @@ impl<'a> ContinuousBackup<'a> {
     /// Ends only with an error that a repetition would not avoid. It can be cancelled at any time.
     pub async fn run(&mut self, cluster: Cluster<'_>, role: BackupRole) -> Result<Infallible> {
         let (sender, receiver) = watch::channel(Confirmations::new());
+        let (cut_sender, cut_receiver) = watch::channel(Default::default());
+        let opened_time_us = self.writer.get_newest_cut().map_or(0, |(time_us, _)| time_us);
+        let approval = approve_confirmations(cluster, opened_time_us, cut_receiver, &sender);
         tokio::select! {
-            result = self.copy_cuts(cluster, role, &sender) => result,
+            result = self.copy_cuts(cluster, &cut_sender) => result,
+            result = approval, if role == BackupRole::Primary => result,
             () = send_confirmations(cluster, receiver) => unreachable!("the sender exists"),
         }
     }
@@ -120,11 +120,10 @@ impl<'a> ContinuousBackup<'a> {
     async fn copy_cuts(
         &mut self,
         cluster: Cluster<'_>,
-        role: BackupRole,
-        confirmations: &watch::Sender<Confirmations>,
+        durable_cuts: &watch::Sender<(u64, Confirmations)>,
     ) -> Result<Infallible> {
         let mut feed = loop {
-            match self.open_feed(cluster, role).await {
+            match self.open_feed(cluster).await {
                 Ok(feed) => break feed,
                 Err(error) => self.handle_failure(error)?,
             }
@@ -137,9 +136,9 @@ impl<'a> ContinuousBackup<'a> {
             if let Some(((unix_time_us, _), state)) =
                 self.writer.get_newest_cut().zip(self.state.as_ref())
                 && !self.writer.needs_base()
-                && role == BackupRole::Primary
             {
-                confirmations.send_replace(create_confirmations(unix_time_us, &state.stream_ends));
+                let confirmations = create_confirmations(unix_time_us, &state.stream_ends);
+                durable_cuts.send_replace((unix_time_us, confirmations));
             }
             tokio::time::sleep_until(next_cut_time.into()).await;
             let start_time = Instant::now();
@@ -150,48 +149,12 @@ impl<'a> ContinuousBackup<'a> {
         }
     }
 
-    async fn open_feed<'b>(
-        &self,
-        cluster: Cluster<'b>,
-        role: BackupRole,
-    ) -> Result<ChangeFeed<'b>> {
+    async fn open_feed<'b>(&self, cluster: Cluster<'b>) -> Result<ChangeFeed<'b>> {
         let feed = ChangeFeed::open(cluster).await?;
         if let Some(state) = &self.state {
             feed.check_checkpoint(&state.checkpoint).await?;
         }
-        if role == BackupRole::Primary {
-            self.check_no_other_primary(cluster).await?;
-        }
         Ok(feed)
-    }
-
-    /// With two primaries, each would release events that the other's newest cut lacks. Waits only
-    /// if another directory's cut was confirmed recently.
-    async fn check_no_other_primary(&self, cluster: Cluster<'_>) -> Result<()> {
-        let own_time_us = self.writer.get_newest_cut().map_or(0, |(time_us, _)| time_us);
-        let stop_time_us =
-            get_unix_time_us().saturating_sub(MAX_RUNNING_BACKUP_LAG.as_micros() as u64);
-        let confirmed_time_us = read_outline(cluster).await?.backup_time_us;
-        if confirmed_time_us <= Some(own_time_us.max(stop_time_us)) {
-            return Ok(());
-        }
-        // A backup that has just stopped can have one confirmation in transit, and a running one
-        // sends more.
-        let (mut previous_time_us, mut change_count) = (confirmed_time_us, 0);
-        let mut deadline = Instant::now() + 3 * CUT_INTERVAL;
-        while Instant::now() < deadline {
-            tokio::time::sleep(RETRY_DELAY).await;
-            let time_us = read_outline(cluster).await?.backup_time_us;
-            if mem::replace(&mut previous_time_us, time_us) != time_us {
-                (change_count, deadline) = (change_count + 1, Instant::now() + 3 * CUT_INTERVAL);
-            }
-            ensure!(
-                change_count < 2,
-                "a continuous backup of this cluster is running in another directory, and consumers \
-                 rely on that one; stop it first, or pass --secondary for an additional copy"
-            );
-        }
-        Ok(())
     }
 
     async fn copy_cut(&mut self, feed: &mut ChangeFeed<'_>) -> Result<()> {

@@ -15,6 +15,7 @@ mod directory;
 pub mod feed;
 mod files;
 mod images;
+mod primary;
 mod recount;
 mod replacement;
 mod restore;

@@ -55,6 +55,10 @@ impl BackupProcess {
         let time_us = get_unix_time_us();
         self.wait_for_report(|report| report["unix_time_us"].as_u64() > Some(time_us))
     }
+
+    fn wait_for_failure(&mut self) {
+        wait_until(|| self.child.try_wait().unwrap().is_some_and(|status| !status.success()));
+    }
 }
 
 impl Drop for BackupProcess {
@@ -201,8 +205,7 @@ async fn only_one_of_two_directories_releases_events() {
     let mut primary = BackupProcess::start(&source, &first_path);
     primary.wait_for_cut();
     wait_until(|| get_backup_time_s(&source).is_some());
-    let mut refused = BackupProcess::start(&source, &second_path);
-    wait_until(|| refused.child.try_wait().unwrap().is_some_and(|status| !status.success()));
+    BackupProcess::start(&source, &second_path).wait_for_failure();
 
     let mut secondary = BackupProcess::start(&source, &format!("{second_path} --secondary"));
     drop(primary);
@@ -216,6 +219,40 @@ async fn only_one_of_two_directories_releases_events() {
     let _primary = BackupProcess::start(&source, &second_path);
     let wait = async { while count_events().await < 3 {} };
     tokio::time::timeout(CONDITION_TIMEOUT, wait).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn stalled_primary_releases_nothing_after_another_directory_has_replaced_it() {
+    let source = TestCluster::start(1);
+    source.run("deploy events event_source.wasm");
+    let mut stalled = BackupProcess::start(&source, &source.get_path("first"));
+    wait_until(|| get_backup_time_s(&source).is_some());
+    kill_process(Pid::from_child(&stalled.child), Signal::STOP).unwrap();
+    let stall_time_s = get_unix_time_us() / 1_000_000;
+    let successor = BackupProcess::start(&source, &source.get_path("second"));
+    wait_until(|| get_backup_time_s(&source) > Some(stall_time_s));
+    drop(successor);
+
+    source.run(r#"call events append_events {"count":3}"#);
+    kill_process(Pid::from_child(&stalled.child), Signal::CONT).unwrap();
+    stalled.wait_for_failure();
+    let options = StreamOptions { only_backed_up: true, ..Default::default() };
+    let page = source.connect().await.read_stream("numbers", &options).await.unwrap();
+    assert_eq!((page.events.len(), page.withheld_unix_time_us.is_some()), (0, true));
+}
+
+#[test]
+fn one_of_two_primaries_that_start_together_continues() {
+    let source = TestCluster::start(1);
+    let mut backups = Vec::from(
+        ["first", "second"].map(|name| BackupProcess::start(&source, &source.get_path(name))),
+    );
+    wait_until(|| {
+        backups.retain_mut(|backup| backup.child.try_wait().unwrap().is_none());
+        backups.len() < 2
+    });
+    let time_s = get_unix_time_us() / 1_000_000;
+    wait_until(|| get_backup_time_s(&source) > Some(time_s + 2));
 }
 
 #[test]
