@@ -217,10 +217,12 @@ def check_restore(operator: Api, directory: Path) -> dict[str, Any]:
         violations.append(f"loss: the newest restored event precedes the loss by {loss_s:.1f} s")
     if outage_s > MAX_OUTAGE_S:
         violations.append(f"outage: the first trade settled {outage_s:.0f} s after the loss")
-    # Names ascend, so none repeats if the restored ones have a later epoch than the last that the lost cluster issued.
+    # Names ascend within a generation, the high half of their epoch, so none repeats if the generation is a new one.
     for component, (lost_epoch, _) in newest["names"].items():
-        if int((highest := reports[component]["names"]["highest"])[0]) <= int(lost_epoch):
-            violations.append(f"name: component={component} got name={highest} after lost_epoch={lost_epoch}")
+        highest = reports[component]["names"]["highest"]
+        generation = operator.query_json("generation", component)["generation"]
+        if int(highest[0]) >> 32 != generation or generation in (0, int(lost_epoch) >> 32):
+            violations.append(f"name: {component=} got name={highest} in {generation=} after {lost_epoch=}")
     status, answer = consumer.send_read(cursor=newest["cursor"])
     if answer.get("error", {}).get("kind") != "cursor_invalidated":
         violations.append(f"cursor: one beyond the backup got status={status}: {str(answer)[:300]}")

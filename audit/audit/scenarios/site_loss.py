@@ -29,6 +29,12 @@ def run_process(context: Context, name: str, *command: object) -> Iterator[subpr
 async def run_site_loss(context: Context) -> None:
     """Destroys a cluster under `bench lifecycle`, restores it, and checks the funds, the ledger and the names."""
     lost = await context.create_cluster(3)
+    if context.seed % 2:
+        # The restore after the loss is then the second one, and its generation can be the lower one.
+        original, empty_archive = await context.create_cluster(1), lost.directory.with_name("empty.backup")
+        await original.query_json("backup", empty_archive)
+        original.destroy()
+        context.record_measurement("lost_generation", (await lost.query_json("restore", empty_archive))["generation"])
     archive, state = lost.directory.with_name("archive"), lost.directory.with_name("ledger")
     binary, config = context.binary, ("--config", lost.config_path)
     load_flags = (*LOAD_FLAGS, "--seed", context.seed, "--data-dir", lost.directory / "bench")
@@ -51,7 +57,8 @@ async def run_site_loss(context: Context) -> None:
     lost.destroy()
 
     restored = await context.create_cluster(context.generator.choice([3, 4]))
-    await restored.query_json("restore", archive, "--keep-tokens")
+    restore = await restored.query_json("restore", archive, "--keep-tokens")
+    context.record_measurement("generation", restore["generation"])
     report = await asyncio.to_thread(site_loss.check_restore, site_loss.Api(binary, restored.config_path), state)
     context.record_violations(report.pop("violations"))
     for name, value in report.items():

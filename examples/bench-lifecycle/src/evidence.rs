@@ -42,19 +42,25 @@ pub struct ProofLog {
     pub invalid_count: u64,
 }
 
-/// The names of objects and promises that were new to one component. The kernel issues names in
-/// ascending order, so one that exceeds its predecessor is not a reused one.
+/// The names of objects and promises that were new to one component. The kernel issues the names of
+/// a generation in ascending order, so one that exceeds its predecessor is not a reused one.
+/// Generations are random, so a lower one may follow if it is the current one.
 #[data]
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NameLog {
     pub count: u64,
     pub out_of_order_count: u64,
+    /// Of the latest generation.
     highest: (u64, u64),
 }
 
 impl NameLog {
     pub fn record_name(&mut self, LocalName { epoch, counter, .. }: LocalName) {
         self.count += 1;
+        let generation = epoch >> u32::BITS;
+        if generation != self.highest.0 >> u32::BITS && generation == u64::from(get_generation()) {
+            self.highest = (0, 0);
+        }
         self.out_of_order_count += u64::from((epoch, counter) <= self.highest);
         self.highest = self.highest.max((epoch, counter));
     }
