@@ -21,4 +21,4 @@ Both were found by a model that tested [admission by trace](../design/entry-poin
 ## Left open
 
 A suspended account still closes its hub once its queue is full, at about 16,000 messages of that hub: 88% of 500 calls/s to ten accounts were refused until the resume.
-A method is refused whatever its arguments, and nothing else bounds that queue.
+A method is refused whatever its arguments, and nothing else bounds that queue. `known/suspended_account_closes_hub` had 76 of 100 calls for a healthy account refused.

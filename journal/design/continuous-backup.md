@@ -66,7 +66,12 @@ A local copy beside the off-site one therefore voided the promise of `only_backe
 |---|---|
 | Each shard releases up to the least position of all backups | Reasoned only. It needs a row for each backup in each shard, and an expiry, after which the promise is void again. |
 | A lease in the control group | Reasoned only. A partition would hand it to the local copy, and lock the off-site one out. |
-| Refuse to start while another directory's confirmations arrive; `--secondary` confirms nothing | Built. A start waits 6 s if another directory was confirmed within a minute. It misses a backup that is starting or stalled during that time. |
+| Refuse to start while another directory's confirmations arrive; `--secondary` confirms nothing | Built. The first confirmation waits 6 s if another cut was confirmed within a minute. Alone, it missed a backup that was starting or stalled, and a secondary that was restarted as a primary. |
+| Before each confirmation, require that the confirmed time is the directory's own | Reasoned only. The control group limits that time to its own clock, so a command whose clock is ahead would stop itself. |
+| Before each confirmation, stop if the confirmed time exceeds the directory's previous cut | Built, for one more read of the control group in each cut. The backup with the greatest time never stops. |
+
+The read and the confirmation are not atomic, so both backups can confirm once more. The directory with the newest cut still holds every released event, and the manual says to restore that one.
+A stalled backup looks like a stopped one, so its successor cannot be refused. The rule compares two commands' clocks, and detects nothing if both are seconds ahead of the control group's.
 
 A time in each shard would make every cut write to every idle shard. The control group stores one time instead, and its leader exports it. The row
 stays after a backup is ended on purpose, so the alert must then be silenced.
