@@ -319,6 +319,7 @@ open bugs.
 - [A new token silently lacked its application's keys](bugs/keys-lost-with-a-new-token.md)
 - [The keys of an HTTP session were unreachable after a rotation](bugs/keys-of-ended-http-sessions.md)
 - [A large commit deposed one leader after another](bugs/large-commit-failovers.md)
+- [A stall of 775 s in `large-commits` was the audit's own client](bugs/large-commits-stall.md)
 - [Large commits stop the service clock](bugs/large-commits-stop-timers.md)
 - [Large defaults disabled the check of all defaults](bugs/large-defaults.md)
 - [A large join trapped without suspending its component](bugs/large-join-skips-suspension.md)
