@@ -189,6 +189,7 @@ open bugs.
 - [Advancing promise chains withheld a proof](bugs/advancing-chains-withhold-proof.md)
 - [Three encodings that were read as something else](bugs/ambiguous-encodings.md)
 - [Arguments suspended a component whose state needs over half of the memory](bugs/arguments-suspend-large-state.md)
+- [The audit's HTTP client reported its own lag as a hang of the cluster](bugs/audit-client-retry-collapse.md)
 - [No warning before the authority's certificate expired](bugs/authority-expiry.md)
 - [A proof overtook errors whose back-off began under release 0.2](bugs/backoff-of-release-0-2.md)
 - [A back-off made every upgrade with a proof fail](bugs/backoff-refuses-upgrade.md)

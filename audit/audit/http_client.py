@@ -11,6 +11,8 @@ import aiohttp
 from audit.cluster import CLIENT_PORT, Cluster
 
 TRANSPORT_ERRORS = (aiohttp.ClientError, TimeoutError, OSError)
+# Each step takes at least two iterations of the event loop. A request on a new TLS connection needs about ten.
+TIMEOUT_STEP_COUNT = 20
 
 
 class HttpClient:
@@ -29,7 +31,12 @@ class HttpClient:
         await self._session.close()
 
     async def send_once(
-        self, path: str, body: object = None, key: str | None = None, timeout_s: float = 1, node: int | None = None
+        self,
+        path: str,
+        body: object = None,
+        key: str | None = None,
+        timeout_s: float | None = 1,
+        node: int | None = None,
     ) -> tuple[int, dict]:
         """Returns `(status, body)` of one attempt at `node`, by default a random one. Status 0 is a transport error."""
         node = node or self._generator.choice(self.cluster.list_reachable_nodes() or self.cluster.nodes)
@@ -46,11 +53,26 @@ class HttpClient:
         except TRANSPORT_ERRORS as error:
             return 0, {"error": {"kind": "transport", "message": repr(error)}}
 
+    async def _send_attempt(self, path: str, body: object, key: str | None, timeout_s: float) -> tuple[int, dict]:
+        """Like `send_once`, but the lag of this process's event loop does not count toward `timeout_s`.
+
+        Otherwise a lagging loop cancels each attempt during its TLS handshake, and the repetitions sustain the lag.
+        """
+        attempt = asyncio.create_task(self.send_once(path, body, key, timeout_s=None))
+        try:
+            for _ in range(TIMEOUT_STEP_COUNT):
+                await asyncio.wait([attempt], timeout=timeout_s / TIMEOUT_STEP_COUNT)
+                if attempt.done():
+                    return attempt.result()
+        finally:
+            attempt.cancel()
+        return 0, {"error": {"kind": "transport", "message": f"no response within timeout_s={timeout_s}"}}
+
     async def send_until_answered(
         self, path: str, body: object = None, key: str | None = None, timeout_s: float = 1
     ) -> tuple[int, dict]:
         while True:
-            status, response = await self.send_once(path, body, key, timeout_s)
+            status, response = await self._send_attempt(path, body, key, timeout_s)
             if status not in (0, 429, 503):
                 return status, response
             self.refusal_count += status == 429

@@ -3,10 +3,15 @@
 import asyncio
 import copy
 import json
+import signal
+import time
 
 from audit import faults
 from audit.checker import DISCARDED_NAME, Checker
-from audit.context import Context, register_scenario
+from audit.context import RECOVERY_TIMEOUT_S, Context, register_scenario
+from audit.http_client import HttpClient
+
+LOOP_LAG_S = 0.4  # For each iteration of the event loop.
 
 
 def find_entry(record: dict, kind: str, detail_prefix: str = "", skip_count: int = 0) -> list:
@@ -171,3 +176,27 @@ async def run_planted_cluster(context: Context) -> None:
     record = await context.collect_record()
     require_detection(context, "rollback of all disks", record, "loss")
     require_detection(context, "retry with a new key", record, "duplicate")
+
+
+@register_scenario("planted")
+async def run_planted_lag(context: Context) -> None:
+    """The audit's HTTP client gets a response while its event loop lags, and leaves a node that does not respond."""
+
+    async def block_event_loop() -> None:
+        while True:
+            time.sleep(LOOP_LAG_S)
+            await asyncio.sleep(0)
+
+    await context.set_up(3)
+    cluster, path = context.cluster, "components/recorder-1/call/get_log_length"
+    await context.workload.http.close()
+    http = context.workload.http = HttpClient(cluster)  # It has no open connection.
+    async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+        blocker = asyncio.create_task(block_event_loop())
+        statuses = [(await http.send_until_answered(path, key="lagging"))[0]]
+        blocker.cancel()
+        # Unlike `pause_node`, this leaves the node among those that the client chooses.
+        cluster.processes[cluster.nodes[-1]].send_signal(signal.SIGSTOP)
+        statuses += [(await http.send_until_answered(path, key=f"paused-{index}"))[0] for index in range(10)]
+    if set(statuses) != {200}:
+        context.record_violation(f"client: expected status 200, got statuses={statuses}")
