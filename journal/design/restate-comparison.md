@@ -165,3 +165,53 @@ two (3.3 and 2.4 times). The run that meets both has the slowest resubscription.
 another VM. The largest node uses 41% less memory than it did then, but more than 256 MB. CPU per message is still slightly above `baseline`'s.
 
 The single run with 80 nodes misses 25 ms for bystanders and 5 s for resubscription. Its bystanders' figure was 252 ms at `5146915`.
+
+## Repeated at `43ed1bef`, with release 0.3
+
+**Both targets are missed.** `chain` reaches 15.5 times Restate's peak, against a target of 50. The peaks through `grpc` are up to 4% below
+those of release 0.3 (`d5710650`), against a target of not slower.
+
+Three rounds ran on a fresh, otherwise idle 32-core AMD EPYC VM, with the data on ext4, where the median `fdatasync` took 0.32 to 0.39 ms.
+Each round ran Restate, then 0.3, then `43ed1bef`, all under `taskset -c 15-30`. Neither commit had profile-guided optimization.
+Restate had the settings of the first section, but its `call` and `chain` peaks ran only with 3,072 clients. In earlier rounds, 1,024 clients
+gave it up to 16% more. Every Vatwork run had a `violation_count` of 0. Restate returned no errors, and its counters had the expected sums
+(162,796; 152,380; 153,954).
+
+```sh
+vatwork bench WORKLOAD --distribution uniform --duration 4 --warmup 1 --interface grpc --concurrency 3072
+vatwork bench WORKLOAD --distribution uniform --duration 4 --warmup 1 --interface http --concurrency 3072 --threads 4
+vatwork bench call --distribution uniform --duration 4 --warmup 1 --interface INTERFACE --rate 3500
+vatwork bench chain --distribution uniform --duration 4 --warmup 1 --interface INTERFACE --rate 2400
+```
+
+A `chain` call is three messages, and `--rate` counts messages. The tables count calls.
+
+| Peak calls/s | Restate | 0.3, `grpc` | `43ed1bef`, `grpc` | `43ed1bef`, `http` |
+|---|---|---|---|---|
+| `call`, 3,072 clients | 8,089; 7,500; 7,810 | 219,863; 205,556; 222,843 | 211,775; 205,058; 217,797 | 80,460; 83,841; 88,735 |
+| `chain`, 3,072 | 1,771; 1,670; 1,610 | 28,055; 25,423; 27,241 | 27,872; 25,840; 26,256 | 24,788; 25,092; 25,239 |
+| `hub`, 3,072 | | 110,148; 113,027; 116,772 | 105,731; 110,656; 115,536 | 72,981; 88,538; 93,279 |
+| `hub`, 8 | 202; 185; 198 | | | |
+
+| p99 in ms | Restate | `43ed1bef`, `grpc` | `43ed1bef`, `http` |
+|---|---|---|---|
+| `call` at 3,500 calls/s (Restate: 4,045; 3,750; 3,905) | 78.5; 95.2; 82.5 | 2.6; 2.6; 2.6 | 18.2; 18.6; 18.0 |
+| `chain` at 800 calls/s (Restate: 886; 835; 805) | 266; 257; 274 | 11.3; 9.1; 9.4 | 17.8; 14.8; 14.2 |
+| `call`, one client | 11.6; 12.1; 12.0 | | |
+| `chain`, one client | 111; 137; 112 | | |
+
+Restate's rates are half of its peak, which is up to 16% above Vatwork's fixed rates, so the p99 ratios favor Vatwork. `hub` has no ratio to
+Restate, because the client counts differ.
+
+| Worst round | `grpc` to Restate, peak and p99 | `http` to Restate, peak and p99 | `grpc` to 0.3, peak |
+|---|---|---|---|
+| `call` | 26.2× and 1/29 | 9.9× and 1/4.3 | 0.96× |
+| `chain` | 15.5× and 1/23 | 14.0× and 1/15 | 0.96× |
+| `hub` | | | 0.96× |
+
+- **`chain` has not gained.** 0.3's worst round is 15.2 times Restate. The target needs 80,500 to 88,550 calls/s in these rounds.
+- **The loss against 0.3 is smaller than the variation between rounds.** Each median is 2 to 4% below 0.3's and inside 0.3's range. However,
+  `43ed1bef` is slower in eight of the nine pairs. It always ran second, so an effect of the order is not excluded.
+- **`http` is worse than at `5f8825f`.** Its `call` peak was about 123,000 calls/s there, and its p99 7.4 to 8.8 ms. That was another VM, but
+  Restate's figures and the p99 of `call` through `grpc` are about the same on both, which suggests a regression in the code. 0.3 did not run through
+  `http` here, so these runs do not show which release introduced it. The cause was not investigated.
