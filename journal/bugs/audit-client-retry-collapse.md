@@ -7,14 +7,14 @@ The first suspects were that day's changes to stored results on former hosts, re
 
 **Evidence.** The nodes' stores were deleted, but the continuous backup remained. In its last cut no component had a backlog, and the recount was clean.
 The three listed calls had each run once, about 60 s after their start, in the same second and in three shards. In `large-commits`, no keyed call completed in the
-last 480 s, while gRPC sessions progressed, and some unkeyed calls, with a timeout of 3 s, did too. That pointed to the client, but did not exclude the gateway.
+last 460 s, while gRPC sessions progressed, and some unkeyed calls, with a timeout of 3 s, did too. That pointed to the client, but did not exclude the gateway.
 
 So `combined` ran on 43ed1bef with only the harness's process limited to 15% of the time, by SIGSTOP and SIGCONT. Every 10 s, `curl` repeated the oldest unanswered
 key from another process. All 25 repeats got status 200 in 9 to 28 ms, while the harness waited for that key for 288 s.
 
 | One run each | Before, at load 130 to 180 | After, at load 255 to 340 |
 |---|---|---|
-| Connections completed of those started, in 10 s under faults | 9 of 383 | 24 of 25 |
+| Connections completed of those started, in one sample of 10 s | 9 of 383 | 24 of 25 |
 | Oldest unanswered keyed call | 288 s | 5 s |
 | Result | The two violations of CI | No violation |
 
