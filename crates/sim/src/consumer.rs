@@ -25,6 +25,9 @@ use crate::{
 pub const STREAM: &str = "deliveries";
 const READ_DELAY: Delay = Delay::from_micros(0, 100_000);
 
+/// The IDs of each component's executions, in the order of their events.
+pub type EventsByComponent = BTreeMap<Actor, Vec<u32>>;
+
 #[derive(Default)]
 pub struct Consumer(BTreeMap<ShardId, Partition>);
 
@@ -111,8 +114,32 @@ impl Workload {
 }
 
 impl Simulation {
-    /// Requires an idle cluster.
-    pub fn check_stream(&mut self) {
+    /// `idle_events` are the model's events when the cluster was last idle. A timer whose handler may trap does not
+    /// delay that moment, so it can append while the shards are read. The consumer then reads again.
+    pub fn check_stream(&mut self, mut idle_events: EventsByComponent) {
+        loop {
+            let actual = self.read_stream_to_end();
+            let model = &mut self.workload.model;
+            if model.appended_events == idle_events {
+                assert_eq!(actual, idle_events, "the consumer has the wrong events");
+                let event_count = actual.values().flatten().count() as u64;
+                return model.coverage.add_count("consumer: event", event_count);
+            }
+            for (component, expected) in &idle_events {
+                let events = actual.get(component);
+                assert!(
+                    events.is_some_and(|events| events.starts_with(expected)),
+                    "the consumer has events={events:?} of component={component}, expected the prefix {expected:?}"
+                );
+            }
+            model.coverage.add_count("consumer: append during the final read", 1);
+            self.wait_until_idle();
+            idle_events = self.workload.model.appended_events.clone();
+        }
+    }
+
+    /// Returns all events that the consumer has read since the run began.
+    fn read_stream_to_end(&mut self) -> EventsByComponent {
         let shards = list_kernel_shards(&self.workload.cluster);
         self.workload.consumer.0.retain(|shard, _| shards.contains(shard));
         for shard in shards {
@@ -124,14 +151,12 @@ impl Simulation {
                 is_at_end = self.workload.consume_page(shard, response);
             }
         }
-        let Workload { consumer, model, .. } = &mut self.workload;
-        let mut actual = BTreeMap::<_, Vec<_>>::new();
+        let mut events = EventsByComponent::new();
         for (_, component, execution_id) in
-            consumer.0.values().flat_map(|partition| &partition.events)
+            self.workload.consumer.0.values().flat_map(|partition| &partition.events)
         {
-            actual.entry(*component).or_default().push(*execution_id);
+            events.entry(*component).or_default().push(*execution_id);
         }
-        assert_eq!(actual, model.appended_events, "the consumer has the wrong events");
-        model.coverage.add_count("consumer: event", actual.values().flatten().count() as u64);
+        events
     }
 }

@@ -43,9 +43,10 @@ impl Simulation {
         let cluster = &self.workload.cluster;
         audit_reference_counts(cluster);
         self.workload.model.check_stored_messages(&list_stored_messages(cluster));
+        let idle_events = self.workload.model.appended_events.clone();
         self.check_components();
         if self.workload.modules.recorder.borrow().has_streams {
-            self.check_stream();
+            self.check_stream(idle_events);
         }
         self.record_statistics();
         true
@@ -162,7 +163,7 @@ impl Simulation {
         }
     }
 
-    fn wait_until_idle(&mut self) {
+    pub fn wait_until_idle(&mut self) {
         let mut previous_idle_count = None;
         let mut review_time = self.workload.cluster.time + JOIN_REVIEW_DELAY;
         self.wait_while(|simulation| {
