@@ -16,7 +16,7 @@ use vatwork_types::{
 };
 
 use crate::{
-    cluster::Delay,
+    cluster::{CONDITION_TIMEOUT, Delay},
     invariants::list_kernel_shards,
     simulation::Simulation,
     workload::{TaskContext, Workload},
@@ -140,14 +140,22 @@ impl Simulation {
 
     /// Returns all events that the consumer has read since the run began.
     fn read_stream_to_end(&mut self) -> EventsByComponent {
-        let shards = list_kernel_shards(&self.workload.cluster);
+        let (map, mut shards) =
+            (self.workload.cluster.get_map(), list_kernel_shards(&self.workload.cluster));
+        // A shard that was abandoned while it formed may have committed an empty entry.
+        shards.retain(|shard| map.shards.contains_key(shard));
         self.workload.consumer.0.retain(|shard, _| shards.contains(shard));
         for shard in shards {
+            let deadline = self.workload.cluster.time + CONDITION_TIMEOUT;
             let mut is_at_end = false;
             while !is_at_end {
                 let read = Box::new(self.workload.create_stream_read(shard));
                 let request = RequestBody::Shard(shard, ShardRequest::ReadStream(read));
                 let response = self.execute_requests(vec![request]).remove(0);
+                assert!(
+                    self.workload.cluster.time < deadline,
+                    "no progress: the final read of shard={shard} got response={response:?}"
+                );
                 is_at_end = self.workload.consume_page(shard, response);
             }
         }
