@@ -519,7 +519,7 @@ open bugs.
 - [A tail call of release 0.3 reads as having had no effect](bugs/tail-call-of-release-0-3.md)
 - [A takeover hid the fence from a waiting process](bugs/takeover-hides-fence.md)
 - [Every shard keeps a row for each terminated tree](bugs/terminated-tree-records.md)
-- [A termination delayed the shard that its waiters have moved to](bugs/termination-after-moves.md)
+- [A termination delays the shard that its waiters have moved to](bugs/termination-after-moves.md)
 - [Termination drops a failed handler that is queued](bugs/termination-drops-failed-handler.md)
 - [The testkit did not limit CPU time](bugs/testkit-cpu-limit.md)
 - [The testkit skipped the first points of an upgrade](bugs/testkit-upgrade-points.md)

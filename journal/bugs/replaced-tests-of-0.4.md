@@ -119,3 +119,14 @@ CI's seeds with moves, streams and a partial data loss. Each of CI's ranges must
 
 The first version opened the chain's sessions before `Prepare`. Seeds 163 and 347 then failed, because a forming shard was abandoned and its session was rightly refused with `NotFound`.
 The sessions now open after `Prepare`, which already restarts the attempt in that case. The simulated client still ignores `throttle_ms`, so the simulator does not cover that wait.
+
+## During the release's proof
+
+A model that wrote neither change read both diffs.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The audit's `send_until_answered` | An attempt's timeout [excludes the lag](audit-client-retry-collapse.md) of the audit's event loop. | As strict. That timeout only causes a repeat, and the verdicts still use wall time. |
+| `NameLog` of `lifecycle`, and `site_loss.py` | Names may descend when the generation changes to the current one. | As strict: the script now requires a new generation, and the order within one is checked as before. |
+
+`expected_failure_of_termination_whose_waiters_have_moved` is back with its original limit, because [the stall remains](termination-after-moves.md).
