@@ -327,6 +327,7 @@ open bugs.
 - [A parameter's large defaults blocked upgrades](bugs/large-parameter-defaults.md)
 - [Large records blocked the rebuild of a 0.1 module](bugs/large-records-block-rebuild.md)
 - [A late discard deleted the keys of a reopened session](bugs/late-discard-of-keys.md)
+- [Refusals for a hot account can start late](bugs/late-refusals-at-hot-account.md)
 - [Late subscriptions withheld a proof](bugs/late-subscriptions-withhold-proof.md)
 - [Timers ran up to 74 s late](bugs/late-timers.md)
 - [Later results extend a join's timeout](bugs/later-results-extend-join-timeout.md)

@@ -241,7 +241,7 @@ impl Simulation {
     /// Time passes for the client and the kernels, but no kernel runs and nothing is transmitted.
     pub async fn skip_round(&mut self) {
         self.cluster.advance_time(ROUND_TIME);
-        tokio::time::sleep(ROUND_TIME).await;
+        advance_client_time().await;
     }
 
     pub async fn run_round(&mut self) {
@@ -291,11 +291,13 @@ impl Simulation {
                 frames.entry(index).or_default().route_updates.push(update);
             }
         }
+        // The client takes its submissions before these frames. See `advance_client_time`.
+        tokio::task::yield_now().await;
         for (index, frame) in frames {
             // The client may have closed the connection.
             let _ = self.connections[index].responses.unbounded_send(Ok(frame));
         }
-        tokio::time::sleep(ROUND_TIME).await;
+        advance_client_time().await;
     }
 
     fn forward_request(&mut self, index: usize, (request_id, request): (u64, ClientRequest)) {
@@ -331,6 +333,13 @@ impl Simulation {
         self.reset_shards.extend(is_lost.then_some(shard));
         is_lost
     }
+}
+
+/// The client's `select!` chooses among ready branches with a generator that only `tokio_unstable` can seed.
+/// So the client handles its expired timers here, before the test submits further calls.
+async fn advance_client_time() {
+    tokio::time::sleep(ROUND_TIME).await;
+    tokio::task::yield_now().await;
 }
 
 pub fn create_shedding_options() -> SessionOptions {

@@ -190,8 +190,8 @@ async fn deploy_exchange(simulation: &mut Simulation, bottleneck: Bottleneck) ->
     ]
 }
 
-async fn check_threefold_overload(bottleneck: Bottleneck, expected_cause: Cause) {
-    let mut simulation = Simulation::new(SHARD_COUNT, 0).await;
+async fn check_threefold_overload(bottleneck: Bottleneck, expected_cause: Cause, seed: u64) {
+    let mut simulation = Simulation::new(SHARD_COUNT, seed).await;
     let mut loads = deploy_exchange(&mut simulation, bottleneck).await;
     let mut run_phase = async |pacing, duration_ms| {
         let initial_count = loads[0].count_results();
@@ -217,7 +217,10 @@ async fn check_threefold_overload(bottleneck: Bottleneck, expected_cause: Cause)
          onset_ms={onset_ms} steady_ms={steady_ms} recovered_ms={recovered_ms}"
     );
     let min_share = if bottleneck == Bottleneck::YieldingContracts { 0.75 } else { 0.9 };
-    assert!(onset_rate.min(steady_rate) >= min_share * peak_rate);
+    assert!(
+        onset_rate.min(steady_rate) >= min_share * peak_rate,
+        "goodput is below min_share={min_share} of peak_rate={peak_rate}"
+    );
     assert!(onset_ms <= DEADLINE_MS && steady_ms <= DEADLINE_MS / 2 && recovered_ms <= 100);
     assert!(trades.list_refusals(steady).iter().any(|overload| overload.cause == expected_cause));
     assert_eq!(trades.list_refusals(0..onset.start), []);
@@ -231,22 +234,32 @@ async fn check_threefold_overload(bottleneck: Bottleneck, expected_cause: Cause)
 
 #[tokio::test(start_paused = true)]
 async fn admitted_trades_meet_their_deadline_behind_a_slow_hub() {
-    check_threefold_overload(Bottleneck::Hub, Cause::TargetQueue).await;
+    check_threefold_overload(Bottleneck::Hub, Cause::TargetQueue, 0).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn admitted_trades_meet_their_deadline_at_a_hot_account() {
-    check_threefold_overload(Bottleneck::Account, Cause::DownstreamQueue).await;
+    check_threefold_overload(Bottleneck::Account, Cause::DownstreamQueue, 0).await;
+}
+
+// known issue: Other defects
+// trigger: Calls that spawn contracts suddenly overload one downstream component threefold
+// effect: [Refusals can start late](journal/bugs/late-refusals-at-hot-account.md). The called component then briefly refuses unrelated methods, and goodput dips.
+// avoid: Retry refused calls.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "goodput is below min_share=0.9")]
+async fn expected_failure_of_goodput_after_late_refusals_at_a_hot_account() {
+    check_threefold_overload(Bottleneck::Account, Cause::DownstreamQueue, 2).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn admitted_trades_meet_their_deadline_when_contracts_saturate_every_shard() {
-    check_threefold_overload(Bottleneck::Contracts, Cause::DownstreamQueue).await;
+    check_threefold_overload(Bottleneck::Contracts, Cause::DownstreamQueue, 0).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn admitted_trades_meet_their_deadline_when_contracts_take_every_execution_slot() {
-    check_threefold_overload(Bottleneck::YieldingContracts, Cause::DownstreamQueue).await;
+    check_threefold_overload(Bottleneck::YieldingContracts, Cause::DownstreamQueue, 0).await;
 }
 
 #[tokio::test(start_paused = true)]
