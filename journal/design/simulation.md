@@ -166,6 +166,15 @@ On `4b7ea68`, four of seeds 0 to 14,999 failed.
 - 2,891 and 10,545 still fail the progress check. They send messages of 100 KB in chunks of 512 bytes, and are still advancing at the timeout
   of 180 s. Both pass with a timeout of 900 s. The timeout is unchanged.
 
+On `43ed1be`, six of seeds 100,000 to 105,999 failed with `--streams --moves`, and one of 118,000 to 131,999 without options.
+
+- 100,374: the consumer lacked the last event. The simulator was wrong: idle does not wait for a timer whose handler may trap, and one fired after
+  its home had been read. The consumer now reads again if a delivery has committed meanwhile.
+- 101,147, 101,681, 101,886, 103,232 and 104,658 never ended. The simulator was wrong: its final read repeated `NotFound` for a shard that had been
+  abandoned while it formed. It now reads only the map's shards, with a deadline.
+- 128,977 still fails the progress check. It has chunks of 512 bytes, 4,000 bytes of credit and a slow link, and its outbox is still draining at the timeout.
+  It passes if it gets about 10 s more. The timeout is unchanged.
+
 ## Cost
 
 The aim was 50 ms of CPU time for a seed. The first version took 69 to 87 ms, and 100 ms once it had long promise queues and slow
