@@ -130,3 +130,6 @@ A model that wrote neither change read both diffs.
 | `NameLog` of `lifecycle`, and `site_loss.py` | Names may descend when the generation changes to the current one. | As strict: the script now requires a new generation, and the order within one is checked as before. |
 
 `expected_failure_of_termination_whose_waiters_have_moved` is back with its original limit, because [the stall remains](termination-after-moves.md).
+
+The simulator's final read of a stream now repeats if a timer appended meanwhile, and omits shards that were abandoned while they formed. It is as strict:
+the only exit is still the equality with all of the model's events, and each read now has a deadline.

@@ -1,6 +1,6 @@
 # A termination delays the shard that its waiters have moved to
 
-**Open.** The changes below removed most of the estimated work in a kernel test, and we closed the issue on that alone. That was wrong: on 80 machines, `43ed1bef` still stalled calls for 2.6 and 9.7 s.
+**Open.** The changes below removed most of the estimated work in a kernel test, and we closed the issue on that alone. That was wrong: on 80 machines, `43ed1bef` still stalled calls for 2.6 s. The last section also has two other stalls.
 
 On 80 machines, `settlement` with automatic placement ends by terminating ten contracts, each with about 200 waiters of about 80 watches. Other calls to those markets then took up to 2.8 s, against 0.14 s spread and 0.25 s with `near`.
 [Grouping the probes](../design/moves.md) did not cure it. The delay has two parts.

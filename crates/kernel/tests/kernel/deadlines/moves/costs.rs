@@ -165,7 +165,7 @@ fn moved_waiters_at_most_triple_the_items_of_a_shared_proof() {
 
 // known issue: Hangs and crashes
 // trigger: A component terminates whose hundreds of waiters have moved into one shard, each with dozens of earlier calls pending
-// effect: That shard's other calls [wait or are refused](journal/bugs/termination-after-moves.md), for up to 10 s on 80 machines. The test shows only the extra traffic.
+// effect: That shard's other calls [wait or are refused](journal/bugs/termination-after-moves.md), for up to 3 s on 80 machines. The test shows only the extra traffic.
 // avoid: Spawn the waiters in one shard, or pin them.
 #[test]
 #[should_panic(expected = "moved waiters multiply the items of a termination")]
