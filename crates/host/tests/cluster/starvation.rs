@@ -141,6 +141,51 @@ fn a_leader_whose_worker_loses_time_hands_over_unless_that_worker_is_cpu_bound()
     }
 }
 
+fn count_leaderships(cluster: &Cluster, node: NodeId) -> usize {
+    (1..=3).filter(|&shard| cluster.get_leader(ShardId(shard)) == Some(node)).count()
+}
+
+// known issue: Hangs and crashes
+// trigger: Starved nodes hand their shards to one node, which then is saturated and starved
+// effect: It [keeps them all](journal/bugs/termination-after-moves.md). Calls stalled for up to 18 s on 80 machines.
+// avoid: Use machines without steal time.
+/// The control is a worker that loses the same time, but is not CPU-bound.
+#[test]
+#[should_panic(expected = "the saturated node kept every leadership")]
+fn expected_failure_of_saturated_node_that_leads_every_shard() {
+    thread_local!(static TIMES: Cell<WorkerTimes> = Cell::default());
+    let [control_count, saturated_count] = [2000, 12_000].map(|cpu_us| {
+        let mut cluster = start_configured_cluster(3, |config| {
+            config.worker_count = 2;
+            if config.node == LEADER {
+                config.machine_probes.read_worker_times = |_| TIMES.get();
+            }
+        });
+        let mut counter = start_load(&mut cluster);
+        for node in [1, 3].map(NodeId) {
+            (0..2).for_each(|_| starve_nodes(&mut cluster, &mut counter, &[node]));
+        }
+        // The followers' peaks decay, but their failback delay of 90 s outlasts the test.
+        cluster.run_for(Duration::from_secs(60));
+        assert_eq!(count_leaderships(&cluster, LEADER), 3, "before the load with cpu_us={cpu_us}");
+        // For 10 s, the worker runs for `cpu_us` and loses 6 ms in every 20.
+        for _ in 0..500 {
+            let mut times = TIMES.get();
+            (times.cpu_us, times.lost_us) = (times.cpu_us + cpu_us, times.lost_us + 6000);
+            TIMES.set(times);
+            counter.submit_increments(&mut cluster, 10, CALL_INTERVAL);
+        }
+        counter.verify_increments(&mut cluster);
+        count_leaderships(&cluster, LEADER)
+    });
+    assert!(control_count < 3, "no follower was a successor: control_count={control_count}");
+    assert!(
+        saturated_count < 3,
+        "the saturated node kept every leadership: saturated_count={saturated_count} \
+         control_count={control_count}"
+    );
+}
+
 #[test]
 fn handovers_become_rare_if_every_leader_is_starved_in_turn() {
     let mut cluster = start_cluster(3);
