@@ -217,6 +217,52 @@ fn frames_of_automatic_placement_do_not_grow_with_the_number_of_shards() {
     assert!(frame_counts[1] <= frame_counts[0] + 40, "frame_counts={frame_counts:?}");
 }
 
+/// A pinned hub in shard 2 calls four movable components in each of `source_count` other shards, twice a second for 16 s.
+/// Each commit takes 50 ms. Returns the peak number of components that are stopped and in transfer to shard 2 at once.
+fn measure_concurrent_arrivals(source_count: u32) -> u64 {
+    const COMMIT_LATENCY: Duration = Duration::from_millis(50);
+    let mut fixture = Fixture::new(2 + source_count);
+    let hub = fixture.spawn_service(Placement::Shard(2));
+    let sources = (3..3 + source_count).flat_map(|shard| [shard; 4]);
+    let callees =
+        Vec::from_iter(sources.map(|shard| fixture.spawn_service(Placement::InitialShard(shard))));
+    let mut peak_count = 0;
+    for _ in 0..32 {
+        for callee in &callees {
+            fixture.client.submit_command(create_call(hub.root, "flood", (callee.root, 1)));
+        }
+        for _ in 0..10 {
+            // A source counts a move when it exports the image, which shard 2 receives only in the next round.
+            let previous_count = fixture.count_moves().0;
+            fixture.client.run_round();
+            peak_count = peak_count.max(fixture.count_moves().0 - previous_count);
+            fixture.client.advance_time(COMMIT_LATENCY - ROUND_TIME);
+        }
+    }
+    fixture.client.run_until_idle();
+    let arrival_count = callees.iter().filter(|callee| fixture.get_host(**callee) == 2).count();
+    assert!(arrival_count > 0, "no component moved to shard 2 with source_count={source_count}");
+    assert_eq!(fixture.count_moves().0, arrival_count as u64, "a move had another destination");
+    peak_count
+}
+
+// known issue: Hangs and crashes
+// trigger: Components in dozens of shards start using one busy hub
+// effect: Their [simultaneous moves](journal/bugs/termination-after-moves.md) stall its shard, for 4 to 7 s on 80 machines. The test only counts moves.
+// avoid: Run `vatwork cluster placement off`.
+/// Each source limits its own moves. The destination refuses them only by its average load, and does not count them.
+#[test]
+#[should_panic(expected = "concurrent arrivals grow with the number of source shards")]
+fn expected_failure_of_concurrent_arrivals_from_many_shards() {
+    let source_counts = [16, 64];
+    let peak_counts = source_counts.map(measure_concurrent_arrivals);
+    assert!(
+        peak_counts[1] <= 2 * peak_counts[0],
+        "concurrent arrivals grow with the number of source shards: \
+         source_counts={source_counts:?} peak_counts={peak_counts:?}"
+    );
+}
+
 /// Its state is the `Spawner` and its children's module. Each call spawns a child, which gets the call's arguments.
 fn run_spawner(guest: &mut Guest, event: Event) -> GuestResult {
     match event {
