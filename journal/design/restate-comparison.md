@@ -213,5 +213,24 @@ Restate, because the client counts differ.
 - **The loss against 0.3 is smaller than the variation between rounds.** Each median is 2 to 4% below 0.3's and inside 0.3's range. However,
   `43ed1bef` is slower in eight of the nine pairs. It always ran second, so an effect of the order is not excluded.
 - **`http` is worse than at `5f8825f`.** Its `call` peak was about 123,000 calls/s there, and its p99 7.4 to 8.8 ms. That was another VM, but
-  Restate's figures and the p99 of `call` through `grpc` are about the same on both, which suggests a regression in the code. 0.3 did not run through
-  `http` here, so these runs do not show which release introduced it. The cause was not investigated.
+  Restate's figures and the p99 of `call` through `grpc` are about the same on both, which suggests a regression in the code.
+
+**Through `http`, `43ed1bef` has twice the p99 of 0.3 with first calls, and its keyed peak is lower.** Three further rounds of `call` ran on
+another VM of this kind, with 0.3 first in each. The peaks had `--concurrency 3072 --threads 4`. Every `violation_count` was 0.
+
+| `call` | 0.3 | `43ed1bef` | Ratio of medians |
+|---|---|---|---|
+| `http` peak, `--warmup 1` | 75,930; 92,715; 100,584 | 80,485; 81,719; 82,023 | 0.88 |
+| `http` peak, `--warmup 6` | 80,161; 105,731; 80,642 | 82,071; 74,399; 84,303 | 1.02 |
+| `http-keyed` peak, `--warmup 6` | 58,570; 80,717; 70,346 | 56,960; 54,864; 59,489 | 0.81 |
+| p99 in ms, `http`, `--rate 3500 --warmup 1` | 9.7; 9.6; 10.3 | 18.5; 18.6; 18.1 | 1.90 |
+| The same with `--scale 0.05 --warmup 3` (no first calls) | 2.6; 2.4; 2.7 | 2.8; 2.5; 2.7 | 1.03 |
+
+The unkeyed peaks are inconclusive: both medians are inside 0.3's range, although `43ed1bef` never approached 0.3's best runs. 0.3 did not
+reach 123,000 either. The causes below are inferences from the code; no profile or bisection has tested them.
+
+- **First calls.** Opening a target now also sends `find_host`, but concurrently with the list of predecessors, so the gateway alone hardly
+  explains 8 ms. The fsyncs per call fell from 2.3–2.6 to 1.3 in that case, and stayed at 1.9–2.0 without first calls. That suggests the batched
+  appends to spare voters on a busy machine (`990764de`). A run with `spare_append_delay_ms = 0` would test it.
+- **Keyed calls** write 1,406 to 1,429 log bytes each instead of about 1,030, and take 228 to 249 µs of CPU time instead of 158 to 217. The likely
+  cause is that the host now records which session has each key, so that [keys follow a move](following-moves.md).
