@@ -182,3 +182,27 @@ Other runs of the first build, all of which passed the checker:
 | `lifecycle`'s p99 | 2 times the target | Each hub's worker spends about 400 µs on a trade, and shares two cores with its packets. One hub starts 2,150 a second at most. On the noisiest machines, 15,000 offered gave a goodput of 9,416. |
 | Terminating ten contracts after moves | The slowest call took 1.9, 2.0 and 2.8 s, against at most 0.25 with `near` | The markets' workers are saturated although they deliver little. The last two runs already had the grouped probes of `ea6ec305`. [A burst of flushes, and then refusals and back-off](../bugs/termination-after-moves.md). |
 | A move's pause | A median of 77 and 88 ms, and a p99 of 260 and 524, against a target of 50 | Not profiled. On one idle machine, a small component pauses for 3 to 7 ms. |
+
+## The table at release 0.4
+
+These are the two recorded runs of [the release's proof](release-proof-0.4.md), at `43ed1bef`, on noisier machines. The limits were not measured again, and `perf` was not run. This `settlement` run was the worst of three.
+
+| | `settlement`, 10% across markets, after 120 s of moves | `lifecycle`, 10,000 trades/s offered |
+|---|---|---|
+| **A trade: median; slowest 1%, ms** | 17; 795 | 100; 484 |
+| **Trades' worst 1 s p99: in the upgrade; before it** | 1,320; 310 | 700 |
+| **Waiters resubscribed, s** | 24.4 | |
+| CPU time of the nodes for a message or trade, µs; its packets; syncs | 685; 1.0; 0.6 | 4,080; 14; 3.4 |
+| *Phases: 50%; 90%; last, s* | | |
+| Handling the rejections | 6.6; 15.1; 24.6 | |
+| Upgrading 300 members | 3.3; 3.6; 4.4 | |
+| *Machines under steady load: 50%; 90%; last* | | |
+| Busy, % of both cores | 15; 39; 66 | 46; 65; 75 |
+| Taken by the host, % | 4; 29; 44 | 7; 30; 50 |
+| The worker has work, % of the time | 6; 24; 76 | 28; 79; 94 |
+| The log is syncing, % of the time | 19; 39; 52 | 30; 39; 52 |
+| An entry waits for its proposal, ms | 0.6; 2.7; 11 | 1.7; 5.3; 20 |
+| It then waits for its commit, ms | 3.8; 6.1; 14 | 4.5; 8.1; 29 |
+
+**This storm had a tail.** The hub had finished its clean-up after 11 s, but some machines handled rejections for 24. Over half of the machines delivered nothing, while the busiest worker had work for 99% of the storm,
+on a machine that had lost 42% to its host just before. Presumably placement had gathered a busy market there.
