@@ -14,7 +14,7 @@ Release 0.4 is `43ed1bef`, from `make build`, so without profile-guided optimiza
 **The machines were noisy.** In the measured periods, the median one lost 5 to 16% of its time to its host, a tenth lost over 21 to 46%, and a generator up to 58%. Their traffic passes through tunnels that use their own cores.
 A p99 is the worst of any second, unless stated. A silent loss is a partition from all other machines, generators included. Runs marked † also had [the recorder](../../audit/profiling/README.md), which takes 1 to 2% of a core.
 
-**The checker passed in every run that finished. The targets for the tail, CPU time, the storm and the highest rate were missed.** One run of [the switch](#the-switch-from-03) did not finish.
+**The checker passed in every run on these machines that finished. The targets for the tail, CPU time, the storm and the highest rate were missed.** One run of [the switch](#the-switch-from-03) did not finish, and a local one failed.
 
 ## `settlement`, alternating
 
@@ -84,6 +84,10 @@ The generators were 0.3's. At the start of the measured period each machine stop
 | `settlement`, seed 40131 | **Did not finish, so the checker did not run.** The load, the hub's upgrade and the terminations ended on 0.4, and 48 components moved. The audit then made no progress for over two minutes, while all shards were healthy and delivered nothing. **The cause is not known.** A recount was stopped after 40 s. With `a14fe58f`, the same procedure had passed on six local nodes. This generator also passed twice on four local nodes of 0.4, where nothing moved. |
 | `lifecycle` at 5,000/s, seed 40132 | Void: the switch came after the run. It passed on 0.3, with a median of 183 ms and a p99 of 10.9 s. |
 | `lifecycle` at 3,000/s, seed 40133 | Passed. The slowest trade took 7.0 s, and 4,256 missed their deadline. |
+
+Two local runs of 0.3's `settlement --scale 0.1 --rate 2500` on 16 nodes did not reproduce the first row, and nothing moved in them. The one on 0.4 throughout passed. **The one with the switch failed the checker twice:**
+two trades without the cash were rejected, as they must be, but with a further cause, which says that an earlier delivery may have committed effects. The generator accepts only the one cause. G1 to G7 and the funds passed.
+Presumably those calls were in flight at the switch. That was not confirmed.
 
 ## Streams, backup and the loss of the only site
 
