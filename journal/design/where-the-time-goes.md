@@ -206,3 +206,36 @@ These are the two recorded runs of [the release's proof](release-proof-0.4.md), 
 
 **This storm had a tail.** The hub had finished its clean-up after 11 s, but some machines handled rejections for 24. Over half of the machines delivered nothing, while the busiest worker had work for 99% of the storm,
 on a machine that had lost 42% to its host just before. Presumably placement had gathered a busy market there.
+
+## The figures of `4fba16bb` with the change of `6bac4922`, as the manual had them
+
+### Settlement
+
+25,000 messages/s, while a hub with 200,000 open promises is upgraded. Automatic placement had 100 to 180 s first. With 10% and 100%, the rows ran in turn on the same machines.
+
+| Trades across markets | Build | Trades' median, ms | Their p99 in the upgrade; before | CPU per message, µs | Waiters resubscribed, s |
+|---|---|---|---|---|---|
+| None | 0.3 | 67 and 59 | 308; 248 and 281; 177 | 1,090 and 1,073 | 10.0 and 11.7 |
+| | Automatic placement, an earlier build on other machines | 6.3 | 217; 20 | 593 | 8.4 |
+| 10% | 0.3 | 71 | 247; 245 | 1,073 | 9.5 |
+| | Placement off | 49 | 124; 301 | 885 | 11.3 |
+| | Automatic placement | 8.2 | 88; 96 | 634 | 10.4 |
+| 100% | 0.3 | 61 | 395; 266 | 1,137 | 9.5 |
+| | Automatic placement | 33 | 237; 98 | 869 | 16.1 |
+
+With up to 10% across markets, the median is within the target of 1.3 times a single call's. The targets of a quarter of 0.3's p99, half its CPU time and half its storm are **missed**.
+A move paused its component for a median of 77 to 88 ms. **Terminating ten contracts then delayed some calls by 2 to 3 s.**
+
+### A contract for each trade
+
+| `lifecycle`, 10,000 trades/s offered | Settled per second | Median, ms | p99, ms |
+|---|---|---|---|
+| Skew 0.71, a slightly earlier build | 9,804; 9,806; 9,807 | 54; 64; 69 | 211; 176; 239 |
+| Three seeds, on machines with more steal time | 9,227; 7,681; 8,553 | 161; 172; 122 | Hubs refused trades |
+
+Of the trades, 2% are never confirmed. No admitted trade missed its deadline. The target of a p99 of 100 ms is **missed**: the hubs' machines are saturated.
+
+### Peaks
+
+Three nodes of `231792e9` on one machine carry 206 to 227 thousand messages/s of `call`, 75 to 91 of `chain` and 77 to 117 of `hub`.
+[Earlier runs](trading-day-runs.md#release-03-against-076f6734) have 0.3's peaks, and failovers in 153 ms.
