@@ -87,7 +87,7 @@ The generators were 0.3's. At the start of the measured period each machine stop
 
 Two local runs of 0.3's `settlement --scale 0.1 --rate 2500` on 16 nodes did not reproduce the first row, and nothing moved in them. The one on 0.4 throughout passed. **The one with the switch failed the checker twice:**
 two trades without the cash were rejected, as they must be, but with a further cause, which says that an earlier delivery may have committed effects. The generator accepts only the one cause. G1 to G7 and the funds passed.
-Presumably those calls were in flight at the switch. That was not confirmed.
+The changelog says so of every call that is pending during the upgrade to 0.4. The two calls were not traced.
 
 ## Streams, backup and the loss of the only site
 
