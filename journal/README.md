@@ -357,6 +357,7 @@ open bugs.
 - [A map whose only key is `None` traps after a rollback](bugs/none-key-after-rollback.md)
 - [A map with the key `None` makes an equal repeat a conflict](bugs/none-key-conflict.md)
 - [Release 0.1's `backup` aborted against newer nodes](bugs/old-backup-command.md)
+- [Release 0.3's client retries a query about a moved component without end](bugs/old-client-misses-move.md)
 - [An old disk led a group that had grown](bugs/old-sole-voter.md)
 - [A watcher of release 0.2 blocked upgrades](bugs/old-watcher-blocks-upgrades.md)
 - [A default changed in a field that was omitted as empty](bugs/omitted-default-field-changes.md)

@@ -81,7 +81,7 @@ The generators were 0.3's. At the start of the measured period each machine stop
 
 | Run | Result |
 |---|---|
-| `settlement`, seed 40131 | **Did not finish, so the checker did not run.** The load, the hub's upgrade and the terminations ended on 0.4, and 48 components moved. The audit then made no progress for over two minutes, while all shards were healthy and delivered nothing. **The cause is not known.** A recount was stopped after 40 s. With `a14fe58f`, the same procedure had passed on six local nodes. This generator also passed twice on four local nodes of 0.4, where nothing moved. |
+| `settlement`, seed 40131 | **Did not finish, so the checker did not run.** The load, the hub's upgrade and the terminations ended on 0.4, and 48 components moved. The audit then made no progress for over two minutes, while all shards were healthy and delivered nothing. The probable cause: [0.3 cannot inspect a moved component](../bugs/old-client-misses-move.md). A recount was stopped after 40 s. With `a14fe58f`, the same procedure had passed on six local nodes. This generator also passed twice on four local nodes of 0.4, where nothing moved. |
 | `lifecycle` at 5,000/s, seed 40132 | Void: the switch came after the run. It passed on 0.3, with a median of 183 ms and a p99 of 10.9 s. |
 | `lifecycle` at 3,000/s, seed 40133 | Passed. The slowest trade took 7.0 s, and 4,256 missed their deadline. |
 
