@@ -132,3 +132,23 @@ A message took 12.2 ms of CPU time and 23 packets. Closing every contract took 3
 
 The loss of the hub's own leader, and any fault on 0.3; the loss of a machine or a zone under `lifecycle` on 80 nodes at peak; a power loss under `settlement`; `settlement` without trades across markets, or with 180 s of moves;
 a second run of any fault, ramp or backup row; a restore with `--successor-of` or of a large state; that small `settlement` on 80 nodes; a run of over five minutes; and the optimized build.
+
+## On one machine
+
+The proof is not on one commit. Nodes' code has not changed since `43ed1bef`; the backup command, the benchmark's name log, tests and documents have.
+
+| Check | Commit | Result |
+|---|---|---|
+| 42,600 new simulator seeds: 31,000 plain, 6,000 with streams and moves, 4,000 with automatic moves, 1,031 with a backup token and 582 with a partial data loss | `43ed1bef` | No wrong answer of the product. Eight failed: six were [defects of the simulator](simulation.md), and two remain. |
+| The audit's groups `planted`, `safety` and `clients` with seed 417, which include [the independent check](promise-check-0.4.md) | `b035938a`, profile-guided | No violation in 294,193 operations and 471 faults. Its `combined-loss` was not seen to replace a shard. |
+| The other stages of `.ci/full`: model checks, `make dist`, the binary switch and all reproductions | The same; the model checks `43ed1bef` | Passed, with one expected failure of latency passing. They ran separately, because `.ci/full` had stopped at [an overload test](../bugs/late-refusals-at-hot-account.md). It has never passed in one piece. |
+| The tarball's `vatwork demo`, outside the checkout | The same | Passed. |
+| `make demo` in a fresh clone, with the machine's packages installed | `56ff6e60` | Passed. |
+
+Two seeds still fail, and neither has a test of its own:
+
+- 128,977 drains its outbox about 10 s after the progress limit.
+- In 109,740 with `--automatic-moves`, `cluster recover` refuses because more shards need a recovery than its preview showed. That refusal changes nothing, and the simulated operator does not ask again. Why the set grew was not traced.
+
+A switch from 0.3 on 16 local nodes failed 0.3's checker: two rejections had a further cause, an unknown outcome. The changelog announces that for calls that are pending during the switch; these two were not traced.
+The regressions [through HTTP](restate-comparison.md) have no test.
