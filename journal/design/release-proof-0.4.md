@@ -140,7 +140,7 @@ The proof is not on one commit. Nodes' code has not changed since `43ed1bef`; th
 | Check | Commit | Result |
 |---|---|---|
 | 42,600 new simulator seeds: 31,000 plain, 6,000 with streams and moves, 4,000 with automatic moves, 1,031 with a backup token and 582 with a partial data loss | `43ed1bef` | No wrong answer of the product. Eight failed: six were [defects of the simulator](simulation.md), and two remain. |
-| The audit's groups `planted`, `safety` and `clients` with seed 417, which include [the independent check](promise-check-0.4.md) | `b035938a`, profile-guided | No violation in 294,193 operations and 471 faults. Its `combined-loss` was not seen to replace a shard. |
+| The audit's groups `planted`, `safety` and `clients` with seed 417, which include [the independent check](promise-check-0.4.md) | `b035938a`, profile-guided | No violation in 294,193 operations and 471 faults. Its `combined-loss` was not seen to replace a shard; seed 12 did so on `c0605051`, without a violation. |
 | The other stages of `.ci/full`: model checks, `make dist`, the binary switch and all reproductions | The same; the model checks `43ed1bef` | Passed, with one expected failure of latency passing. They ran separately, because `.ci/full` had stopped at [an overload test](../bugs/late-refusals-at-hot-account.md). It has never passed in one piece. |
 | The tarball's `vatwork demo`, outside the checkout | The same | Passed. |
 | `make demo` in a fresh clone, with the machine's packages installed | `56ff6e60` | Passed. |
