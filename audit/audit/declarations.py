@@ -13,6 +13,7 @@ RELEASE_VARIABLES = {
     "release-0.1": "VATWORK_PREVIOUS_BINARY",
     "release-0.2": "VATWORK_0_2_BINARY",
     "release-0.3": "VATWORK_0_3_BINARY",
+    "release-0.4": "VATWORK_0_4_BINARY",
 }
 REQUIREMENTS = ("root", *RELEASE_VARIABLES)
 EXPECTATIONS = ("pass", "race", "fail", "manual")

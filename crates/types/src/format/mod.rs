@@ -27,16 +27,17 @@ impl FormatVersion {
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
+    pub const V5: Self = Self(5);
 
     /// The version that this build's types encode.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
     /// The oldest version that this build can write and speak.
-    pub const OLDEST_WRITABLE: Self = Self::V4;
+    pub const OLDEST_WRITABLE: Self = Self::V5;
     /// Builds since this version switch to a staged binary when a peer tells them the cluster version, so
     /// every later build accepts their connections.
     pub const FIRST_SWITCHABLE: Self = Self::V4;
     /// The pins up to this version are frozen.
-    pub const LAST_RELEASED: Self = Self::V3;
+    pub const LAST_RELEASED: Self = Self::V4;
 
     pub fn is_readable(self) -> bool {
         (Self::V1..=Self::CURRENT).contains(&self)
