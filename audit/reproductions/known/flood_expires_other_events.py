@@ -1,5 +1,5 @@
 # test: fail
-# known issue: Other defects
+# known issue: Lost data and wrong answers
 # trigger: A component floods a stream past `stream_retention_mib`
 # effect: Other components' events in that stream and shard expire, even unread.
 # avoid: Give untrusted components other shards.

@@ -1,5 +1,5 @@
 # test: fail
-# known issue: Other defects
+# known issue: Lost data and wrong answers
 # trigger: An upgrade changes an event's type, but not its `version`
 # effect: It reports no schema change, and consumers get both types.
 # avoid: Raise `version`.

@@ -1,0 +1,57 @@
+"""Shared by the scripts of this directory: a cluster with tagged accounts, and their releases."""
+
+import collections
+import json
+import os
+import sys
+import time
+from pathlib import Path
+
+from audit.builds import compile_module
+
+sys.path.append(str(Path(os.environ["VATWORK_CHECKOUT"]) / "audit/reproductions/known"))
+from support import BINARY, IS_CONTROL, Cluster, cleanups, run_reproduction
+
+__all__ = ["BINARY", "IS_CONTROL", "Cluster", "cleanups", "run_reproduction"]
+
+FEATURES_BY_RELEASE = {1: "", 2: "v2", 3: "trap", 4: "v4"}
+
+
+def build_release(release):
+    return compile_module(BINARY, Path(__file__).with_name("account.rs"), FEATURES_BY_RELEASE[release])
+
+
+def run_and_print(cluster, *arguments):
+    result = cluster.run_command(*arguments)
+    words = (argument.name if isinstance(argument, Path) else str(argument) for argument in arguments)
+    print(f"$ vatwork {' '.join(words)}\n{result.stdout}{result.stderr}\nexit_code={result.exit_code}\n")
+    return result
+
+
+def deploy_accounts(cluster, count):
+    """Deploys release 1 through the tag `account`, and returns the names."""
+    cluster.query_json("tag", "set", "account", build_release(1))
+    names = [f"account-{index}" for index in range(count)]
+    for name in names:
+        cluster.query_json("deploy", name, "tag:account", "--label", "app=bank")
+    return names
+
+
+def count_releases(cluster, names):
+    """Returns the number of accounts that run each release."""
+    return dict(sorted(collections.Counter(cluster.call_method(name, "get_release") for name in names).items()))
+
+
+def start_release(cluster, release, *flags):
+    return run_and_print(cluster, "rollout", "start", build_release(release), "--tag", "account", *flags)
+
+
+def halt_trapping_release(cluster, names, *flags):
+    """Starts release 3, and calls each account until a canary's trap has ended the rollout."""
+    process = cluster.start_command("rollout", "start", build_release(3), "--tag", "account", *flags)
+    deadline = time.monotonic() + 60
+    while process.poll() is None and time.monotonic() < deadline:
+        for name in names:
+            cluster.run_command("call", name, "withdraw", json.dumps({"amount": 1}))
+    print(process.communicate(timeout=30)[0])
+    assert process.returncode == 1, "release 3 was expected to halt"
