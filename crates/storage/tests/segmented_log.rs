@@ -1,7 +1,17 @@
 //! Compares the segmented log with the in-memory one, across restarts, torn writes and damage.
 
 use std::{
-    collections::BTreeMap, ffi::OsString, fs, os::unix::fs::FileExt, path::Path, sync::mpsc,
+    collections::BTreeMap,
+    ffi::OsString,
+    fs,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+        mpsc,
+    },
+    thread,
     time::Duration,
 };
 
@@ -153,6 +163,45 @@ fn log_matches_the_model_across_group_commits_and_restarts() {
             assert_equal_logs(&log.create_handle(|| ()), &model);
             commit_batches(&log, (0..2).map(|_| generate_batch(random, &model)));
         }
+    }
+}
+
+#[test]
+fn segment_is_released_while_other_threads_find_its_entry() {
+    const ENTRY_COUNT: u64 = 300;
+    let (directory, shard) = (create_directory(), SHARDS[1]);
+    let log = open_log(directory.path());
+    let newest_index = Arc::new(AtomicU64::new(0));
+    // Each entry fills a segment, and takes long to read.
+    let create_entry = |index: u64| LogEntry {
+        term: index,
+        kind: EntryKind::WriteSet,
+        payload: vec![index as u8; 64 * SEGMENT_BYTES as usize].into(),
+    };
+    let readers = [(); 3].map(|()| {
+        let (handle, newest_index) = (log.create_handle(|| ()), newest_index.clone());
+        thread::spawn(move || {
+            loop {
+                let index = newest_index.load(Ordering::SeqCst);
+                let entry = handle.find_entry(shard, index);
+                if index == ENTRY_COUNT {
+                    return entry;
+                }
+                assert!(entry.is_none_or(|entry| entry.term == index), "index={index}");
+            }
+        })
+    });
+    for first_index in 1..=ENTRY_COUNT {
+        let batch = vec![
+            LogRecord::SetReplicaRecord { shard, record: Bytes::new() },
+            LogRecord::Append { shard, first_index, entries: vec![create_entry(first_index)] },
+            LogRecord::TruncatePrefix { shard, first_index: first_index - 1 },
+        ];
+        commit_batches(&log, [batch]);
+        newest_index.store(first_index - u64::from(first_index < ENTRY_COUNT), Ordering::SeqCst);
+    }
+    for reader in readers {
+        assert_eq!(reader.join().unwrap(), Some(create_entry(ENTRY_COUNT)));
     }
 }
 

@@ -82,7 +82,7 @@ pub struct SegmentedLogHandle {
 struct SharedLog {
     directory: PathBuf,
     queue: CommitQueue,
-    /// Readers hold the lock while they read a file, so that it is not reused meanwhile.
+    /// A segment's file is not reused while a reader holds this lock. `find_entry` reads without it.
     index: RwLock<LogIndex>,
     statistics: Mutex<LogStatistics>,
     sync_interval: Mutex<Duration>,

@@ -5,7 +5,10 @@ use std::{
     hash::{BuildHasher, RandomState},
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::mpsc::{Receiver, Sender},
+    sync::{
+        Arc,
+        mpsc::{Receiver, Sender},
+    },
 };
 
 use super::index::create_damage_error;
@@ -99,14 +102,14 @@ impl Segment {
     }
 
     /// Empties the segment atomically, since no frame in it has the new salt.
-    fn reuse(self, directory: &Path, number: u64) -> io::Result<Self> {
+    fn reuse(&self, directory: &Path, number: u64) -> io::Result<Self> {
         let name = SegmentName::generate(number, self.capacity_bytes);
         fs::rename(self.name.to_path(directory), name.to_path(directory))?;
         sync_directory(directory)?;
         Self::open(directory, name)
     }
 
-    fn remove(self, directory: &Path) -> io::Result<()> {
+    fn remove(&self, directory: &Path) -> io::Result<()> {
         fs::remove_file(self.name.to_path(directory))?;
         sync_directory(directory)
     }
@@ -118,8 +121,9 @@ pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
 
 pub(super) enum AllocatorEvent {
     SpareTaken,
-    /// The oldest segment, after a durable frame has declared it unneeded.
-    Released(Segment),
+    /// The oldest segment, after a durable frame has declared it unneeded. `find_entry` may still
+    /// be reading it, and detects its reuse by the entry's checksum.
+    Released(Arc<Segment>),
 }
 
 /// Keeps at least one empty segment ready. It syncs each change to the directory before it makes

@@ -174,8 +174,7 @@ impl LogWriter {
         while let Some(oldest) = index.segments.first_entry()
             && *oldest.key() < first_segment_number
         {
-            let segment = Arc::into_inner(oldest.remove().segment).expect("readers hold the lock");
-            self.notify_allocator(AllocatorEvent::Released(segment));
+            self.notify_allocator(AllocatorEvent::Released(oldest.remove().segment));
         }
         if let Some(next_segment) = next_segment {
             index.push_segment(next_segment);
