@@ -198,6 +198,7 @@ open bugs.
 - [A backup of an unfinished restore succeeded](bugs/backup-of-unfinished-restore.md)
 - [A backup lacked a rollout's abort](bugs/backup-omits-abort.md)
 - [A backup had an effect without its cause](bugs/backup-outline.md)
+- [A backup's slow read aborted the node](bugs/backup-read-aborts-node.md)
 - [Simulated backups with a backup token made no progress](bugs/backup-token-simulation.md)
 - [A channel that release 0.2 opened to an absent shard failed every backup](bugs/backup-with-absent-shard.md)
 - [Timers and proofs waited for later, unrelated work](bugs/barrier-starvation.md)

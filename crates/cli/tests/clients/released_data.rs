@@ -42,8 +42,12 @@ fn lock_addresses() -> UdpSocket {
 }
 
 fn extract_stores(options: &ClusterOptions, version: FormatVersion) {
+    extract_fixture(options, version, "cluster.tar.xz");
+}
+
+fn extract_fixture(options: &ClusterOptions, version: FormatVersion, name: &str) {
     let mut command = Command::new("tar");
-    command.args(["--extract", "--xz", "--file", &get_fixture_path(version, "cluster.tar.xz")]);
+    command.args(["--extract", "--xz", "--file", &get_fixture_path(version, name)]);
     expect_success(command.current_dir(options.data_directory.parent().unwrap()).output().unwrap());
 }
 
@@ -241,6 +245,10 @@ fn released_stores_continue_whole_and_lock_out_the_released_build(version: Forma
 
     let header = read_recorded_file(&cluster, "node-1/store/store.toml");
     assert_contains(&header, &format!("format_version = {}", FormatVersion::OLDEST_WRITABLE));
+    // Such a build may connect, to learn the cluster version and switch to its staged binary.
+    if version >= FormatVersion::FIRST_SWITCHABLE {
+        return;
+    }
     let released_handshake = fs::read(get_fixture_path(version, "handshake.bin")).unwrap();
     cluster.nodes.kill_node(NodeId(1)).unwrap();
     let (mut socket, _) = TcpListener::bind("127.86.0.1:17401").unwrap().accept().unwrap();
@@ -299,7 +307,9 @@ fn released_archive_is_recounted_and_restored_whole(version: FormatVersion) {
     let (cluster, path) = (TestCluster::start(1), get_fixture_path(version, "backup.vwb"));
     let report = cluster.run(&format!("recount {path}"));
     assert_eq!(report.contains(OLD_MODULE_REFUSAL), has_old_modules(version), "{report}");
-    cluster.assert_failure(&format!("restore {path} --keep-tokens"), "holds no tokens");
+    if version < FormatVersion::V4 {
+        cluster.assert_failure(&format!("restore {path} --keep-tokens"), "holds no tokens");
+    }
     assert_eq!(cluster.run_json(&format!("restore {path}"))["shard_count"], 3);
     rebuild_old_modules(&cluster, version);
     settle_deferred_call(&cluster, version);
@@ -335,12 +345,67 @@ fn node_lists_the_components_of_old_modules_and_leaves_its_store_unconverted() {
     }
 }
 
+/// Checks the components of `moves.tar.xz`, with `token` for the client `web`.
+fn assert_moved_components_continue(cluster: &TestCluster, token: &str, cursor: &str) {
+    for (key, amount, total) in [("before", 1, 1), ("after", 10, 11), ("new", 100, 111)] {
+        let (header, body) = (format!("Idempotency-Key: {key}"), json!({"amount": amount}));
+        let options = ["--oauth2-bearer", token, "-H", &header, "-d", &body.to_string()];
+        let path = "components/counter/call/increment";
+        let response = HttpClient::new(cluster, 1).send_request("POST", path, &options);
+        assert_eq!(response, (200, json!({"result": total}).to_string()), "key={key}");
+    }
+
+    move_component(cluster, "source", 2);
+    assert_eq!(cluster.run(r#"call source append_events {"count":1}"#), "6");
+    wait_until(|| {
+        let pages = cluster.run(&format!("stream read numbers --cursor {cursor} --json"));
+        let pages = pages.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let events = pages.flat_map(|page| page["events"].as_array().unwrap().clone());
+        let numbers: Vec<_> = events.map(|event| event["body"]["number"].clone()).collect();
+        assert_eq!(numbers[..3], [2, 3, 4]);
+        numbers[3..] == [5]
+    });
+
+    cluster.run("resume suspended");
+    assert_eq!(cluster.run("call suspended get"), "3");
+    assert_eq!(run_actions(cluster, "sender", json!([{"CancelTimer": 3}])), "true");
+    assert_eq!(run_actions(cluster, "receiver", json!([{"Resolve": [1, "late"]}])), "true");
+    cluster.run("terminate receiver");
+    let [result, (2, _)] = &take_observations(cluster, "sender", 2)[..] else { panic!() };
+    assert_eq!(*result, (1, json!([{"Ok": "late"}])));
+    cluster.run("recount");
+}
+
+#[test]
+fn released_store_with_moved_components_continues_whole() {
+    let _lock = lock_addresses();
+    let cluster = TestCluster::start_with(3, |options| {
+        extract_fixture(options, FormatVersion::V4, "moves.tar.xz");
+    });
+    let [token, cursor] = ["web.token", "cursor"].map(|name| read_recorded_file(&cluster, name));
+    assert_moved_components_continue(&cluster, &token, &cursor);
+}
+
+#[test]
+fn released_backup_directory_with_moved_components_is_restored_whole() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = ClusterOptions::new(BINARY, directory.path().join("cluster"), 1);
+    extract_fixture(&options, FormatVersion::V4, "moves.tar.xz");
+    let (cluster, path) = (TestCluster::start(1), options.data_directory.join("backup"));
+    cluster.run(&format!("recount {}", path.display()));
+    cluster.run(&format!("restore {} --keep-tokens", path.display()));
+    let [token, cursor] = ["web.token", "cursor"]
+        .map(|name| fs::read_to_string(options.data_directory.join(name)).unwrap());
+    assert_moved_components_continue(&cluster, token.trim(), cursor.trim());
+}
+
 /// Declares each of the functions as a test of each released version.
 macro_rules! test_releases {
     ($($name:ident),+) => {
         test_releases!(v1, V1: $($name),+);
         test_releases!(v2, V2: $($name),+);
         test_releases!(v3, V3: $($name),+);
+        test_releases!(v4, V4: $($name),+);
     };
     ($module:ident, $version:ident: $($name:ident),+) => {
         mod $module {$(
