@@ -6,6 +6,7 @@ import time
 
 from audit import faults
 from audit.context import RECOVERY_TIMEOUT_S, Context, register_scenario
+from audit.scenarios.moves import move_component
 from audit.scenarios.safety import park_promises
 
 # `(row_count, size_bytes)`: near the limits of 32 MiB and of 131,072 operations for one delivery.
@@ -168,4 +169,36 @@ async def run_release_restart(context: Context) -> None:
     await faults.fail_node(context, converting_nodes[0], "kill", 0.3)
     await context.require_recovery("the start of the new binary")
     await asyncio.sleep(5)
+    await context.finish_and_check()
+
+
+@register_scenario("switch", needs_previous_release=True)
+async def run_release_switch(context: Context) -> None:
+    """`cluster upgrade` under load, with moved components. A node is killed as soon as any has switched."""
+    assert context.previous_release
+    binary = context.binary
+    context.binary, context.module_directory = context.previous_release
+    await context.set_up(4, shard_count=4)
+    cluster, workload = context.cluster, context.workload
+    workload.start_clients()
+    await park_promises(context, "recorder-1", 4000)
+    for name, home in workload.shards.items():
+        if not await move_component(context, name, home % len(workload.shards) + 1):
+            context.record_violation(f"incomplete: {name} has not moved before the switch")
+    directories = [cluster.get_node_directory(node) for node in cluster.nodes]
+    for directory in directories:
+        (directory / "vatwork.staged").symlink_to(binary)
+    context.record_fault("`cluster upgrade`")
+    upgrade = asyncio.create_task(cluster.run_command("cluster", "upgrade", "--timeout", RECOVERY_TIMEOUT_S))
+    while not upgrade.done() and not any(any(directory.glob("vatwork.format-*")) for directory in directories):
+        await asyncio.sleep(0.002)
+    # It restarts with the old binary.
+    await faults.fail_node(context, context.generator.choice(cluster.nodes), "kill", 2)
+    if (result := await upgrade).exit_code != 0:
+        context.record_violation(f"upgrade: `cluster upgrade` has failed: {result.stderr}")
+    cluster.binary = binary
+    await context.require_recovery("the switch")
+    for name, home in workload.shards.items():
+        if not await move_component(context, name, home):
+            context.record_violation(f"incomplete: {name} has not moved after the switch")
     await context.finish_and_check()
