@@ -394,6 +394,7 @@ open bugs.
 - [Each proof doubled a component's multiplying retries](bugs/proofs-multiply-retries.md)
 - [Each proof rescanned its receiver's delayed rejections](bugs/proofs-rescan-rejections.md)
 - [Each cancelled await kept memory](bugs/python-cancelled-await.md)
+- [Closing a Python client hung in a forked child](bugs/python-close-after-fork.md)
 - [Python's `close` returns although calls were refused](bugs/python-close-hides-refused-calls.md)
 - [Python's `close` returned although calls were not saved](bugs/python-close-hides-unsaved-calls.md)
 - [Python dropped the fields of a dataclass](bugs/python-dataclass-fields.md)

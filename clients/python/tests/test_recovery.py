@@ -65,6 +65,17 @@ def test_client_of_another_process_is_refused(cluster, session, monkeypatch):
     assert not refusal.value.is_outcome_unknown
 
 
+def test_close_in_another_process_does_not_wait_for_the_driver(cluster, client, monkeypatch):
+    session = client.open_session()
+    counter = session.import_name(cluster.deploy_component("counter_v1"))
+    parent_id = os.getpid()
+    with monkeypatch.context() as patch:
+        main_thread = threading.current_thread()
+        patch.setattr(os, "getpid", lambda: parent_id + (threading.current_thread() is main_thread))
+        client.close()
+    assert counter.call("increment", amount=1) == 1
+
+
 def test_key_with_the_reserved_prefix_is_refused(cluster, client, session):
     counter = session.import_name(cluster.deploy_component("counter_v1"))
     with pytest.raises(errors.EncodeError, match="reserved"):

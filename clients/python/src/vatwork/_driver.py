@@ -89,6 +89,8 @@ class Driver:
         return cast(Result, PendingOperation(steps, self.timeout_s).wait_for_result())
 
     def close(self) -> None:
+        if os.getpid() != self._process_id:
+            return  # The thread and the sessions belong to the parent.
         deadline = time.monotonic() + CLOSING_TIMEOUT_S
         for task in self.closing_tasks.copy():
             with contextlib.suppress(VatworkError):
