@@ -1,8 +1,8 @@
 # test: fail
 # known issue: Security
-# trigger: A release token shares a tag with other labels, or is revoked during its rollout
-# effect: It chooses the code of those labels' new components, and its rollout continues.
-# avoid: Give each application its own tag, and abort a revoked token's rollouts.
+# trigger: A release token is granted a tag through which components with other labels are spawned
+# effect: It [chooses the code](journal/bugs/release-token-shares-tag.md) of those labels' new components.
+# avoid: Give each application its own tag.
 """A release token for `app=reports` moves a shared tag, and so chooses the code of new components with `app=bank`.
 
 Its rollout selects no component, so nothing is tested. The operator's next release by that tag then misses the bank's earlier

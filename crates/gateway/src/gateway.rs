@@ -123,7 +123,7 @@ impl Gateway {
         for outbox in tables.outboxes.values_mut() {
             if map.revoked_tokens.contains(&outbox.token) {
                 outbox.close(Status::unauthenticated(REVOKED_TOKEN_MESSAGE));
-            } else if !is_valid_token(&map, outbox.token) {
+            } else if !map.is_valid_token(outbox.token) {
                 outbox.close(describe_invalid_token());
             } else if has_new_nodes {
                 // An idle client must learn the addresses before the nodes that it knows are gone.
@@ -173,7 +173,7 @@ impl Gateway {
     pub(crate) fn check_caller(&self, caller: &Caller) -> Result<(), Status> {
         let map = self.0.tables.lock().map.clone().unwrap_or_default();
         caller.check_expiry()?;
-        is_valid_token(&map, caller.principal.token)
+        map.is_valid_token(caller.principal.token)
             .then_some(())
             .ok_or_else(describe_invalid_token)
     }
@@ -182,7 +182,7 @@ impl Gateway {
     pub(crate) fn open_outbox(&self, token: TokenId, holder: Holder) -> u64 {
         let mut tables = self.0.tables.lock();
         let mut outbox = Outbox::new(token, self.0.budgets.responses.clone(), holder);
-        if !tables.map.as_ref().is_some_and(|map| is_valid_token(map, token)) {
+        if !tables.map.as_ref().is_some_and(|map| map.is_valid_token(token)) {
             outbox.close(describe_invalid_token());
         }
         tables.last_connection_id += 1;
@@ -213,8 +213,4 @@ impl Gateway {
         let (version, source_node) = (map.version, self.0.node);
         Topology { version, source_node, nodes: nodes.collect(), shards: shards.collect() }
     }
-}
-
-fn is_valid_token(map: &ClusterMap, token: TokenId) -> bool {
-    [TokenId::NODE, TokenId::ROLLOUT_DRIVER].contains(&token) || map.tokens.contains_key(&token)
 }

@@ -95,6 +95,12 @@ impl ClusterMap {
         self.token_expiry_times.get(&token).is_some_and(|&time_us| time_us <= unix_time_us)
     }
 
+    /// Ignores the expiry time. The tokens of nodes and rollout drivers have no record, and are always valid.
+    pub fn is_valid_token(&self, token: TokenId) -> bool {
+        [TokenId::NODE, TokenId::ROLLOUT_DRIVER].contains(&token)
+            || self.tokens.contains_key(&token)
+    }
+
     /// The client of a valid `token`. It never changes.
     pub fn get_client_id(&self, token: TokenId) -> ClientId {
         self.token_clients.get(&token).copied().unwrap_or(ClientId(token.0))

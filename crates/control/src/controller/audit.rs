@@ -3,7 +3,6 @@
 use vatwork_types::{
     Now, TokenId,
     abi::limits::MAX_TEXT_BYTES,
-    cluster_map::Grant,
     control::{ActionBatch, AuditRecord, ControlResponse, ShardActions},
     request::RequestError,
     state_machine::AdminRecord,
@@ -131,8 +130,7 @@ impl Controller {
         after: Option<u64>,
         limit: u32,
     ) -> ControlResponse {
-        let caller = self.map.tokens.get(&context.principal.token);
-        let hides_arguments = caller.is_some_and(|caller| caller.grant == Grant::Viewer);
+        let hides_arguments = !self.can_read_state(context);
         let redact_record = |(_, mut record): (_, AuditRecord)| {
             if hides_arguments
                 && let Some(index) = record.action.find(AuditRecord::ARGUMENTS_PREFIX)

@@ -223,6 +223,10 @@ impl Controller {
         request: ControlRequest,
     ) -> Result<Option<Response>, RequestError> {
         request.check_permission(context.principal)?;
+        // A node can report an action after the revocation of its token.
+        if !matches!(request, ControlRequest::RecordActions(_)) {
+            self.check_token(context)?;
+        }
         let mut result = None;
         match request {
             ControlRequest::PutModule { wasm } => {
@@ -394,6 +398,7 @@ impl LeaderStateMachine for Controller {
             return SliceReport::default();
         }
         self.expiry_deadline = self.remove_expired_tokens(now);
+        self.interrupt_unauthorized_rollouts(now);
         let now = now.monotonic;
         for report in mem::take(&mut self.reports).into_values() {
             match self.map.must_wait_for_admission(report.node) {

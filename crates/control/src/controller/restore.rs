@@ -33,6 +33,8 @@ impl Controller {
         archive: ArchiveId,
         step: RestoreStep,
     ) -> Result<Response, RequestError> {
+        let context = RequestContext { now, reply_to, principal };
+        self.check_token(context)?;
         let mut progress = match (
             Table::Restore.get_row::<RestoreProgress>(&self.state, &[]),
             &step,
@@ -79,14 +81,13 @@ impl Controller {
             RestoreStep::Finish if !progress.is_finished => {
                 self.mark_dedicated_shards();
                 let action = format!("restore a backup in generation={generation}");
-                self.append_audit_record(RequestContext { now, reply_to, principal }, action);
+                self.append_audit_record(context, action);
                 progress.is_finished = true;
             }
             RestoreStep::SkipShardIds { last_shard } if !progress.is_finished => {
                 self.reserve_shard_ids(last_shard)
             }
             RestoreStep::KeepTokens { tokens, map_version } if !progress.is_finished => {
-                let context = RequestContext { now, reply_to, principal };
                 tokens.into_iter().try_for_each(|token| self.keep_token(context, token))?;
                 // Clients ignore a topology whose version is lower than one that they have seen.
                 let version = map_version.min(MAX_ARCHIVED_MAP_VERSION) + RESTORE_VERSION_STEP;

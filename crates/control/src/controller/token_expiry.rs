@@ -13,8 +13,7 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_LIFETIME_MS: u64 = 36_525 * 24 * 3600 * 1000;
 
 impl Controller {
-    /// The Unix time at which a new token expires. The holder of an expiring token could keep its access
-    /// through a token that expires later, so that is refused.
+    /// The Unix time at which a new token expires.
     pub(super) fn compute_expiry_time(
         &self,
         context: RequestContext,
@@ -24,8 +23,17 @@ impl Controller {
             let message = format!("lifetime_ms={lifetime_ms}, expected 1 to {MAX_LIFETIME_MS}");
             return Err(RequestError::Invalid { message });
         }
+        let time_us = lifetime_ms.map(|lifetime_ms| context.now.unix_us + lifetime_ms * 1000);
+        self.check_expiry_time(context, time_us).map(|()| time_us)
+    }
+
+    /// Refuses a new token that expires after the caller's, through which the caller could keep its access.
+    pub(super) fn check_expiry_time(
+        &self,
+        context: RequestContext,
+        time_us: Option<u64>,
+    ) -> Result<(), RequestError> {
         let (creator, now_us) = (context.principal.token, context.now.unix_us);
-        let time_us = lifetime_ms.map(|lifetime_ms| now_us + lifetime_ms * 1000);
         match self.map.token_expiry_times.get(&creator) {
             Some(&limit_us) if time_us.is_none_or(|time_us| time_us > limit_us) => {
                 let message = format!(
@@ -35,7 +43,7 @@ impl Controller {
                 );
                 Err(RequestError::PermissionDenied { message })
             }
-            _ => Ok(time_us),
+            _ => Ok(()),
         }
     }
 

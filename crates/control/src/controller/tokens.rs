@@ -21,6 +21,28 @@ const MAX_GRANTED_NAME_COUNT: usize = 64;
 const MAX_LISTED_TOKEN_COUNT: usize = 8;
 
 impl Controller {
+    /// Nodes check tokens against their committed maps, which lack the revocations that precede this
+    /// request in the same batch or in uncommitted ones.
+    pub(super) fn check_token(&self, context: RequestContext) -> Result<(), RequestError> {
+        let token = context.principal.token;
+        if self.map.is_valid_token(token) && !self.map.has_token_expired(token, context.now.unix_us)
+        {
+            return Ok(());
+        }
+        Err(RequestError::TokenRevoked { message: format!("token={token} has been revoked") })
+    }
+
+    /// `None` for the tokens of nodes and rollout drivers.
+    pub(super) fn find_grant(&self, context: RequestContext) -> Option<&Grant> {
+        self.map.tokens.get(&context.principal.token).map(|record| &record.grant)
+    }
+
+    /// Whether the caller may read application data, such as arguments.
+    pub(super) fn can_read_state(&self, context: RequestContext) -> bool {
+        self.find_grant(context)
+            .is_some_and(|grant| grant.is_operator() || *grant == Grant::StateViewer)
+    }
+
     pub(super) fn put_token(
         &mut self,
         context: RequestContext,
@@ -87,6 +109,7 @@ impl Controller {
         if self.map.tokens.contains_key(&id) || self.map.revoked_tokens.contains(&id) {
             return Ok(());
         }
+        self.check_expiry_time(context, expiry_time_us)?;
         self.record_map_change(context, format!("keep token={id} {description}"));
         self.map.tokens.insert(id, record);
         if client != ClientId(id.0) {
@@ -118,6 +141,7 @@ impl Controller {
     fn remove_token(&mut self, context: RequestContext, token: TokenId) {
         self.record_map_change(context, format!("revoke token={token}"));
         self.invalidate_token(token);
+        self.interrupt_unauthorized_rollouts(context.now);
     }
 
     pub(super) fn invalidate_token(&mut self, token: TokenId) {

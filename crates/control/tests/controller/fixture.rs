@@ -57,6 +57,8 @@ pub struct Fixture {
     bootstrap: BootstrapConfig,
     state: MemoryState,
     now: Now,
+    /// Sends the requests. It is the holder of a node's key once every token is revoked.
+    operator: Principal,
 }
 
 fn create_controller(bootstrap: &BootstrapConfig, state: &MemoryState) -> Controller {
@@ -72,8 +74,14 @@ impl Fixture {
     pub fn new(bootstrap: BootstrapConfig) -> Self {
         let state = MemoryState::default();
         let controller = create_controller(&bootstrap, &state);
-        let mut fixture =
-            Self { map: Arc::default(), controller, bootstrap, state, now: Now::default() };
+        let mut fixture = Self {
+            map: Arc::default(),
+            controller,
+            bootstrap,
+            state,
+            now: Now::default(),
+            operator: OPERATOR,
+        };
         fixture.commit_batch();
         fixture.complete_moves();
         fixture
@@ -108,7 +116,7 @@ impl Fixture {
     }
 
     pub fn execute_request(&mut self, request: ControlRequest) -> Response {
-        self.execute_request_as(OPERATOR, request).expect("the request has a response")
+        self.execute_request_as(self.operator, request).expect("the request has a response")
     }
 
     pub fn send_report(&mut self, node: NodeId, fill_report: impl FnOnce(&mut NodeReport)) {
@@ -123,6 +131,7 @@ impl Fixture {
         self.send_report(NodeId(2), |report| report.descriptor = create_descriptor(domain));
         self.run_for(STEP_DURATION);
         assert_eq!(self.execute_request(ControlRequest::AdmitSecondNode), Response::Done);
+        self.operator = Principal { token: TokenId::NODE, ..OPERATOR };
     }
 
     pub fn report_unreachable(&mut self, node: NodeId, is_reachable_from_leader: bool) {

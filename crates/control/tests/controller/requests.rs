@@ -74,6 +74,7 @@ fn a_name_changes_only_through_its_current_component() {
 #[test]
 fn a_client_token_can_only_resolve_names() {
     let mut fixture = create_fixture();
+    fixture.execute_request(create_put_request(2, Grant::Roots(["hub".into()].into()), None));
     let mut execute_request = |request| {
         fixture
             .execute_request_as(
@@ -306,7 +307,7 @@ fn action_that_is_reported_after_its_token_is_revoked_has_the_label() {
     assert_eq!((record.action.as_str(), record.token_label.as_str()), ("terminate", label));
 }
 
-fn create_put_request(id: u8, grant: Grant, lifetime_ms: Option<u64>) -> ControlRequest {
+pub fn create_put_request(id: u8, grant: Grant, lifetime_ms: Option<u64>) -> ControlRequest {
     let record = TokenRecord { label: id.to_string(), secret_hash: [id; 32], grant };
     ControlRequest::PutToken {
         token: TokenId(id.into()),
@@ -347,4 +348,27 @@ fn expiring_operator_token_neither_outlives_itself_nor_replaces_the_permanent_on
     assert_refused(create_token(Some(60_001)), "expires later");
     assert_refused(create_token(Some(u64::MAX)), "lifetime_ms");
     assert_eq!(create_token(Some(59_000)), Response::Done);
+}
+
+/// No node's map has a revocation when the next request of the same frame reaches the controller.
+#[test]
+fn request_that_follows_the_revocation_or_expiry_of_its_token_is_refused() {
+    let mut fixture = create_fixture();
+    fixture.execute_request(create_put_request(2, Grant::Operator, Some(60_000)));
+    fixture.execute_request(create_put_request(3, Grant::Viewer, None));
+    fixture.execute_request(create_put_request(4, Grant::Operator, Some(1_000)));
+    for token in [2, 3].map(TokenId) {
+        fixture.execute_request(ControlRequest::RevokeToken { token });
+    }
+    fixture.run_for(std::time::Duration::from_secs(2));
+    for token in [2, 3, 4, 5].map(TokenId) {
+        for request in [
+            create_put_request(6, Grant::Operator, None),
+            ControlRequest::ListAuditRecords { after: None, limit: 10 },
+        ] {
+            let response = fixture.execute_request_as(Principal { token, ..OPERATOR }, request);
+            assert_refused(response.unwrap(), "has been revoked");
+        }
+    }
+    assert!(fixture.map.tokens.keys().eq([&OPERATOR.token]));
 }

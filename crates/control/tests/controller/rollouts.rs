@@ -1,11 +1,14 @@
 //! The stored state of rollouts and module tags, under repeated, late and invalid requests.
 
+use std::time::Duration;
+
 use vatwork_types::{
-    RolloutId, ShardId,
-    abi::ModuleHash,
+    RolloutId, ShardId, TokenId,
+    abi::{ModuleHash, Value},
+    cluster_map::{Grant, ReleaseScope},
     control::{ControlRequest, ControlResponse},
     hash_module,
-    request::Response,
+    request::{Principal, Response},
     rollout::{
         Acceptance, DriverStep, Rollout, RolloutCommand, RolloutPlan, RolloutRequest,
         RolloutResponse, RolloutState, Stage, Target,
@@ -14,7 +17,10 @@ use vatwork_types::{
     },
 };
 
-use crate::fixture::{Fixture, create_bootstrap};
+use crate::{
+    fixture::{Fixture, OPERATOR, create_bootstrap},
+    requests::create_put_request,
+};
 
 const ROLLOUT: RolloutId = RolloutId(1);
 const FORCE: RolloutCommand = RolloutCommand::Resume { force: true };
@@ -329,4 +335,118 @@ fn release_by_a_tag_alone_is_refused_until_the_canaries_of_a_halted_one_are_roll
     fixture.start_plan("rollback", rollback).unwrap();
     let refusal = fixture.start_plan("fix", create_tag_plan("fixed")).unwrap_err();
     assert!(refusal.contains("rollout=2 is active"), "{refusal}");
+}
+
+fn create_labelled_plan(application: &str) -> RolloutPlan {
+    RolloutPlan { labels: [("app".into(), application.into())].into(), ..create_plan() }
+}
+
+#[test]
+fn release_is_refused_until_the_halt_of_its_canaries_is_rolled_back() {
+    let mut fixture = start_rollout(create_labelled_plan("bank"));
+    let assert_refusal = |fixture: &mut Fixture, expected_advice: &str| {
+        for plan in [create_labelled_plan("bank"), create_plan()] {
+            let refusal = fixture.start_plan("repetition", plan).unwrap_err();
+            assert!(refusal.contains("traps") && refusal.contains(expected_advice), "{refusal}");
+        }
+    };
+    fixture.record_outcomes(0, vec![Upgraded]).unwrap();
+    fixture.send_step(DriverStep::Halt { reason: "traps".into() }).unwrap();
+    assert_refusal(&mut fixture, "resume 1 --force");
+    fixture.send_command(0, RolloutCommand::Abort).unwrap();
+    assert_refusal(&mut fixture, "rollback 1");
+
+    let plan = RolloutPlan { rollback_of: Some(ROLLOUT), ..RolloutPlan::default() };
+    let mut rollback = fixture.start_plan("rollback", plan).unwrap();
+    assert_refusal(&mut fixture, "watch 2");
+    fixture.start_plan("other application", create_labelled_plan("reports")).unwrap();
+    for step in [DriverStep::EndSearch { unsearched_shards: [].into() }, DriverStep::Complete] {
+        let Rollout { id: rollout, revision, .. } = rollback;
+        let request = RolloutRequest::Step { rollout, revision, target_revision: 0, step };
+        rollback = fixture.request_rollout(request).unwrap();
+    }
+    fixture.start_plan("repetition", create_labelled_plan("bank")).unwrap();
+}
+
+#[test]
+fn release_can_be_repeated_after_failed_upgrades_or_an_accepted_halt() {
+    let mut fixture = start_rollout(create_plan());
+    fixture.record_outcomes(0, vec![Upgraded, create_failure()]).unwrap();
+    assert_eq!(fixture.start_plan("repetition", create_plan()).unwrap().id, RolloutId(2));
+
+    let mut fixture = start_rollout(create_plan());
+    let halted = fixture.send_step(DriverStep::Halt { reason: "traps".into() }).unwrap();
+    fixture.end_halt(halted.revision);
+    fixture.send_command(0, RolloutCommand::Abort).unwrap();
+    assert_eq!(fixture.start_plan("repetition", create_plan()).unwrap().id, RolloutId(2));
+}
+
+fn create_release_grant(application: &str) -> Grant {
+    Grant::Release(ReleaseScope {
+        labels: create_labelled_plan(application).labels,
+        tags: [].into(),
+    })
+}
+
+fn request_as(fixture: &mut Fixture, token: u64, request: RolloutRequest) -> RolloutResponse {
+    let principal = Principal { token: TokenId(token), ..OPERATOR };
+    match fixture.execute_request_as(principal, ControlRequest::Rollout(request.into())) {
+        Some(Response::Control(ref response))
+            if let ControlResponse::Rollout(response) = &**response =>
+        {
+            response.clone()
+        }
+        response => panic!("unexpected response={response:?}"),
+    }
+}
+
+#[test]
+fn rollout_is_interrupted_when_the_token_that_started_or_resumed_it_ends() {
+    let mut fixture = create_fixture();
+    fixture.execute_request(create_put_request(2, create_release_grant("bank"), Some(10_000)));
+    fixture.execute_request(create_put_request(3, create_release_grant("bank"), None));
+    let start = RolloutRequest::Start { key: "key".into(), plan: create_labelled_plan("bank") };
+    request_as(&mut fixture, 2, start);
+    fixture.add_targets(6).unwrap();
+    fixture.end_search(&[]);
+    fixture.run_for(Duration::from_secs(11));
+    let Rollout { state, revision, .. } = fixture.get_rollout(ROLLOUT);
+    assert_eq!((state, fixture.map.active_rollouts.len()), (RolloutState::Interrupted, 0));
+
+    let command = RolloutCommand::Resume { force: false };
+    request_as(&mut fixture, 3, RolloutRequest::Command { rollout: ROLLOUT, revision, command });
+    fixture.run_for(Duration::from_secs(1));
+    fixture.send_step(DriverStep::BeginBatch(vec![0])).unwrap();
+    fixture.execute_request(ControlRequest::RevokeToken { token: TokenId(3) });
+    assert!(
+        fixture.send_step(DriverStep::BeginBatch(vec![1])).unwrap_err().contains("Interrupted")
+    );
+    // A plain `Resume` must not accept the failure of the batch that was in flight.
+    let rollout = fixture.record_outcomes(0, vec![create_failure()]).unwrap();
+    assert!(matches!(rollout.state, RolloutState::Halted { .. }), "{rollout:?}");
+}
+
+#[test]
+fn arguments_are_hidden_from_tokens_that_can_neither_read_state_nor_run_the_rollout() {
+    let arguments = Value { body: b"\xa1\x63key\x66secret".to_vec(), slots: Vec::new() };
+    let plan = RolloutPlan { arguments: arguments.clone(), ..create_labelled_plan("bank") };
+    let mut fixture = start_rollout(plan);
+    let grants = [
+        (Grant::Viewer, false),
+        (create_release_grant("reports"), false),
+        (Grant::StateViewer, true),
+        (create_release_grant("bank"), true),
+    ];
+    let mut tokens = vec![(OPERATOR.token.0, true), (TokenId::ROLLOUT_DRIVER.0, true)];
+    for (id, (grant, is_visible)) in (2..).zip(grants) {
+        fixture.execute_request(create_put_request(id, grant, None));
+        tokens.push((id.into(), is_visible));
+    }
+    for (token, is_visible) in tokens {
+        let response = request_as(&mut fixture, token, RolloutRequest::Get { rollout: ROLLOUT });
+        let RolloutResponse::Rollout(rollout) = response else { panic!("{response:?}") };
+        assert_eq!(rollout.plan.arguments == arguments, is_visible, "token={token}");
+        let response = request_as(&mut fixture, token, RolloutRequest::List { after: None });
+        assert_eq!(response, RolloutResponse::Rollouts(vec![*rollout]));
+    }
 }

@@ -10,6 +10,8 @@ use crate::{RolloutId, inspect::ComponentFilter};
 const RELEASE_STAGES: &[Stage] = &[Stage::Percent(1), Stage::Percent(10), Stage::ALL];
 /// An empty CBOR map.
 const NO_ARGUMENTS: u8 = 0xa0;
+/// A CBOR text of 8 bytes.
+const HIDDEN_ARGUMENTS: &[u8] = b"\x68(hidden)";
 
 /// A *release* has `module` and a selector: `from`, `labels` or `tag`. A *rollback* has only `rollback_of`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +100,13 @@ impl RolloutPlan {
 
     pub fn get_trap_limit(&self) -> Option<u64> {
         self.max_trap_count.or((!self.is_rollback()).then_some(0))
+    }
+
+    /// Replaces `arguments`, if there are any, by the text that the audit log shows for hidden ones.
+    pub fn hide_arguments(&mut self) {
+        if self.arguments.body != [NO_ARGUMENTS] {
+            self.arguments = Value { body: HIDDEN_ARGUMENTS.to_vec(), slots: Vec::new() };
+        }
     }
 
     pub fn to_filter(&self) -> ComponentFilter {

@@ -12,7 +12,8 @@ use crate::{RolloutId, ShardId, TokenId};
 pub struct Rollout {
     pub id: RolloutId,
     pub creation_unix_time_us: u64,
-    /// `None` if a release before 0.4 stored the rollout.
+    /// The token that has started or last resumed it. Its revocation or expiry interrupts the rollout. `None` if a
+    /// release before 0.4 stored the rollout.
     pub starter: Option<TokenId>,
     pub plan: RolloutPlan,
     pub state: RolloutState,
@@ -23,7 +24,7 @@ pub struct Rollout {
     pub unsearched_shards: BTreeSet<ShardId>,
     pub observation: Observation,
     pub acceptance: Acceptance,
-    /// The reason for the latest halt. It outlasts an abort.
+    /// The reason for the latest halt, until a `Resume` has accepted it. It outlasts an abort.
     pub halt_reason: Option<String>,
     /// The latest rollback of this rollout.
     pub rollback: Option<RolloutId>,
@@ -48,7 +49,8 @@ pub enum RolloutState {
     AwaitingPromotion,
     /// A halt has been forced to end. The driver measures what that accepts.
     Resuming,
-    /// The rollout was active in a restored backup, before a forced recovery, or under a release before 0.4. It waits for `Resume`.
+    /// The rollout was active in a restored backup, before a forced recovery, under a release before 0.4, or when its
+    /// token ended. It waits for `Resume`.
     Interrupted,
 }
 
@@ -223,6 +225,11 @@ impl Rollout {
     /// For a rollout that another cluster or an earlier release has stored. Nobody expects that to continue.
     pub fn interrupt(&mut self) {
         self.progress.has_unrecorded_requests = true;
+        self.deactivate();
+    }
+
+    /// Leaves the state from which an operator can continue an active rollout, or repeat it.
+    pub fn deactivate(&mut self) {
         self.state = match self.state.clone() {
             RolloutState::Planning => RolloutState::Aborted,
             RolloutState::Resuming => {

@@ -5,7 +5,7 @@ mod states;
 mod targets;
 
 use vatwork_types::{
-    RolloutId,
+    Now, RolloutId, TokenId,
     request::RequestError,
     rollout::{DriverStep, Rollout, RolloutCommand, RolloutRequest, RolloutResponse},
 };
@@ -23,7 +23,7 @@ impl Controller {
     ) -> Result<RolloutResponse, RequestError> {
         let rollout = match request {
             RolloutRequest::Get { rollout } => self.get_rollout(rollout)?,
-            RolloutRequest::List { after } => return Ok(self.list_rollouts(after)),
+            RolloutRequest::List { after } => return Ok(self.list_rollouts(context, after)),
             RolloutRequest::ListTargets { rollout, first_index } => {
                 return Ok(self.list_targets(&self.get_rollout(rollout)?, first_index));
             }
@@ -62,7 +62,7 @@ impl Controller {
                 rollout
             }
         };
-        Ok(RolloutResponse::Rollout(rollout.into()))
+        Ok(RolloutResponse::Rollout(self.redact_rollout(context, rollout).into()))
     }
 
     fn get_rollout(&self, rollout: RolloutId) -> Result<Rollout, RequestError> {
@@ -90,9 +90,37 @@ impl Controller {
         }
     }
 
-    fn list_rollouts(&self, after: Option<RolloutId>) -> RolloutResponse {
+    /// The driver has an operator's authority, so it must stop when the token that it acts for ends.
+    pub(super) fn interrupt_unauthorized_rollouts(&mut self, now: Now) {
+        for id in self.map.active_rollouts.clone() {
+            if let Ok(mut rollout) = self.get_rollout(id)
+                && let Some(token) =
+                    rollout.starter.filter(|&token| !self.map.is_valid_token(token))
+            {
+                self.append_token_record(now, token, format!("interrupt rollout={id}"));
+                rollout.deactivate();
+                rollout.revision += 1;
+                self.put_rollout(&rollout);
+            }
+        }
+    }
+
+    fn list_rollouts(&self, context: RequestContext, after: Option<RolloutId>) -> RolloutResponse {
         let after = after.unwrap_or_default().0.to_be_bytes();
-        let rows = Table::Rollouts.list_rows(&self.state, &after, ROLLOUT_PAGE_SIZE);
-        RolloutResponse::Rollouts(rows.into_iter().map(|(_, rollout)| rollout).collect())
+        let rows = Table::Rollouts.list_rows(&self.state, &after, ROLLOUT_PAGE_SIZE).into_iter();
+        RolloutResponse::Rollouts(
+            rows.map(|(_, rollout)| self.redact_rollout(context, rollout)).collect(),
+        )
+    }
+
+    /// Arguments are application data. Only the driver, and a token that may read state or run the rollout, get them.
+    fn redact_rollout(&self, context: RequestContext, mut rollout: Rollout) -> Rollout {
+        let can_read_arguments = context.principal.token == TokenId::ROLLOUT_DRIVER
+            || self.can_read_state(context)
+            || self.check_plan_scope(context, &rollout.plan).is_ok();
+        if !can_read_arguments {
+            rollout.plan.hide_arguments();
+        }
+        rollout
     }
 }

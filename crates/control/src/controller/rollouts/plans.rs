@@ -3,7 +3,7 @@
 use vatwork_types::{
     RolloutId, ShardId,
     abi::{ModuleHash, limits::MAX_IDENTIFIER_BYTES},
-    cluster_map::{Grant, TokenRecord},
+    cluster_map::Grant,
     request::RequestError,
     rollout::{
         MAX_BATCH_SIZE, MAX_ROLLOUT_ARGUMENT_BYTES, MAX_ROLLOUT_TEXT_BYTES, Rollout,
@@ -11,6 +11,7 @@ use vatwork_types::{
     },
 };
 
+use super::states::FAILURE_HALT_PREFIX;
 use crate::{
     controller::{Controller, RequestContext, check_length},
     schema::Table,
@@ -52,6 +53,7 @@ impl Controller {
                     self.put_rollout(&source);
                     rollback
                 } else {
+                    self.check_earlier_halts(&plan)?;
                     self.create_rollout(context, plan)
                 }
             }
@@ -136,10 +138,7 @@ impl Controller {
         }
         let selects_by_tag =
             plan.module.is_some() && plan.from.is_empty() && plan.labels.is_empty();
-        if selects_by_tag
-            && let Some(TokenRecord { grant: Grant::Release(scope), .. }) =
-                self.map.tokens.get(&context.principal.token)
-        {
+        if selects_by_tag && let Some(Grant::Release(scope)) = self.find_grant(context) {
             plan.labels.clone_from(&scope.labels);
         }
         self.check_plan_scope(context, &plan)?;
@@ -166,28 +165,62 @@ impl Controller {
         context: RequestContext,
         plan: &RolloutPlan,
     ) -> Result<(), RequestError> {
-        let token = context.principal.token;
-        match self.map.tokens.get(&token).map(|record| &record.grant) {
+        match self.find_grant(context) {
             Some(Grant::Release(scope)) => scope.check_rollout(
                 &plan.to_filter().labels,
                 plan.tag.as_deref(),
                 !plan.arguments.slots.is_empty(),
             ),
-            Some(_) => Ok(()),
-            None => {
-                Err(RequestError::PermissionDenied { message: format!("token={token} is revoked") })
+            Some(grant) if grant.is_operator() => Ok(()),
+            _ => {
+                let message = format!("token={} cannot run rollouts", context.principal.token);
+                Err(RequestError::PermissionDenied { message })
             }
         }
+    }
+
+    /// Newest first.
+    fn iter_recent_rollouts(&self) -> impl Iterator<Item = Rollout> {
+        let ids = (1..=Table::LastRollout.get_row(&self.state, &[]).unwrap_or(0)).rev();
+        ids.take(MAX_EXAMINED_ROLLOUT_COUNT).filter_map(|id| self.get_rollout(RolloutId(id)).ok())
+    }
+
+    /// A release neither selects nor observes the components that run its module already. So while the canaries
+    /// of a halted one run it, each repetition would add canaries, and complete once no component is left.
+    fn check_earlier_halts(&self, plan: &RolloutPlan) -> Result<(), RequestError> {
+        for earlier in self.iter_recent_rollouts() {
+            let (id, is_same_module) = (earlier.id, earlier.plan.module == plan.module);
+            let Some(reason) = find_canary_halt(&earlier) else { continue };
+            if !is_same_module || !can_overlap(&earlier.plan, plan) {
+                continue;
+            }
+            let advice = match earlier.rollback.map(|id| self.get_rollout(id)).transpose()? {
+                Some(Rollout { state: RolloutState::Completed, progress, .. })
+                    if progress.failed_count == 0 =>
+                {
+                    continue;
+                }
+                Some(rollback) if rollback.state.is_active() => {
+                    format!("wait for its rollback with `vatwork rollout watch {}`", rollback.id)
+                }
+                _ if earlier.state == RolloutState::Aborted => {
+                    format!("restore its components with `vatwork rollout rollback {id}` first")
+                }
+                _ => format!(
+                    "undo it with `vatwork rollout rollback {id}`, or continue it with `vatwork rollout \
+                     resume {id} --force`"
+                ),
+            };
+            let message = format!("rollout={id} of the same module has halted: {reason}; {advice}");
+            return Err(RequestError::Conflict { message });
+        }
+        Ok(())
     }
 
     /// A release that selects by `tag` alone would miss what an earlier one has left on another module: its canaries,
     /// or the components that its rollback has not restored.
     fn check_stranded_components(&self, tag: &str, module: ModuleHash) -> Result<(), RequestError> {
-        let ids = (1..=Table::LastRollout.get_row(&self.state, &[]).unwrap_or(0)).rev();
-        let mut rollouts = ids
-            .take(MAX_EXAMINED_ROLLOUT_COUNT)
-            .filter_map(|id| self.get_rollout(RolloutId(id)).ok());
-        let latest = rollouts.find(|Rollout { plan, progress, .. }| {
+        let latest = self.iter_recent_rollouts().find(|Rollout { plan, progress, .. }| {
             plan.tag.as_deref() == Some(tag) && !plan.is_rollback() && progress.upgraded_count > 0
         });
         let Some(Rollout { id, plan, progress, tag_move, rollback, .. }) = latest else {
@@ -226,6 +259,26 @@ impl Controller {
             message: format!("tag={tag:.64?} does not exist; create it with `vatwork tag set`"),
         })
     }
+}
+
+/// The reason for a halt that observing the canaries has caused, and that no `Resume` has accepted. A halt for
+/// failed upgrades is none: those components are unchanged, so a repetition selects them again.
+fn find_canary_halt(rollout: &Rollout) -> Option<&str> {
+    let Rollout { state, progress, halt_reason, .. } = rollout;
+    let has_stopped = matches!(state, RolloutState::Halted { .. } | RolloutState::Aborted);
+    halt_reason.as_deref().filter(|reason| {
+        has_stopped && progress.target_count > 0 && !reason.starts_with(FAILURE_HALT_PREFIX)
+    })
+}
+
+/// Whether two releases can move the same tag, or select the same component.
+fn can_overlap(first: &RolloutPlan, second: &RolloutPlan) -> bool {
+    let has_compatible_module =
+        first.from.starts_with(&second.from) || second.from.starts_with(&first.from);
+    let has_compatible_labels = (first.labels.iter())
+        .all(|(key, value)| second.labels.get(key).is_none_or(|other| other == value));
+    (has_compatible_module && has_compatible_labels)
+        || (first.tag.is_some() && first.tag == second.tag)
 }
 
 /// Makes `plan` a rollback of `source`.

@@ -12,6 +12,9 @@ use vatwork_types::{
 use super::plans::inherit_from_source;
 use crate::controller::{Controller, RequestContext, check_length};
 
+/// Begins the reason for a halt at the limit of failed upgrades.
+pub(super) const FAILURE_HALT_PREFIX: &str = "failure_count=";
+
 impl Controller {
     pub(super) fn apply_command(
         &mut self,
@@ -40,6 +43,9 @@ impl Controller {
             _ => return Err(describe_state_conflict(rollout)),
         };
         self.append_audit_record(context, format!("{action} rollout={}", rollout.id));
+        if let RolloutCommand::Resume { .. } = command {
+            rollout.starter = Some(context.principal.token);
+        }
         Ok(())
     }
 
@@ -59,7 +65,7 @@ impl Controller {
                     _ => None,
                 });
                 self.record_outcomes(rollout, outcomes)?;
-                if matches!(rollout.state, Running | Soaking | AwaitingPromotion) {
+                if matches!(rollout.state, Running | Soaking | AwaitingPromotion | Interrupted) {
                     self.apply_failure_limit(context, rollout, &cause.unwrap_or_default());
                 }
             }
@@ -90,7 +96,7 @@ impl Controller {
             }
             (Resuming, DriverStep::Accept { acceptance, ends_soak }) => {
                 rollout.progress.accepted_failure_count = rollout.progress.failed_count;
-                rollout.acceptance = acceptance;
+                (rollout.acceptance, rollout.halt_reason) = (acceptance, None);
                 match get_active_state(rollout) {
                     Soaking if ends_soak => end_soak(rollout),
                     state => set_state(rollout, state),
@@ -115,8 +121,9 @@ impl Controller {
         let progress = rollout.progress;
         let count = progress.failed_count.saturating_sub(progress.accepted_failure_count);
         if let Some(limit) = rollout.plan.get_failure_limit().filter(|limit| count > *limit) {
-            let reason =
-                truncate_text(format!("failure_count={count} exceeds limit={limit}: {cause}"));
+            let reason = truncate_text(format!(
+                "{FAILURE_HALT_PREFIX}{count} exceeds limit={limit}: {cause}"
+            ));
             return self.halt_rollout(context, rollout, reason);
         }
         if rollout.state == Running {
