@@ -6,6 +6,6 @@
 
 **Cause.** The remainder of [fitting arguments](fitting-arguments-suspend.md). `is_exhausted_by_arguments` blames only arguments that took over half of the memory.
 
-**Fix.** [Only marked entry points suspend](../design/must-complete.md).
+**Fix.** [Decoding has its own budget](../design/decoding-budget.md).
 
 **Test.** `state/arguments_suspend_large_state`.

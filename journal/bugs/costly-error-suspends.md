@@ -6,6 +6,7 @@
 
 **Cause.** The fix for [costly results](costly-result-suspends.md) covers `decode_outcome`, but not `Rejection::get_error`.
 
-**Fix.** [Only marked entry points suspend](../design/must-complete.md).
+**Open** for a marked handler; [no other suspends](../design/must-complete.md). `get_error` runs in the body, on any stored rejection, so the flag of [decoding](../design/decoding-budget.md)
+would also blame a sender for what the handler itself has used, and replace an unrelated outcome.
 
 **Test.** `known/costly_error_suspends_watcher`.

@@ -15,6 +15,6 @@ A join [still traps](decoded-join-skips-suspension.md), because replacing all of
 
 **Cost.** Such a notification runs twice. A module must be rebuilt.
 
-**Replaced.** A value that decoded within a limit could still leave too little for its handler. Now [only marked entry points suspend](../design/must-complete.md), and the flag and the repetition are gone.
+**Completed.** A value that decoded within a limit could still leave too little for its handler. Now [decoding has its own budget](../design/decoding-budget.md).
 
 **Test.** `known/costly_result_suspends_watcher`, also with `--rejection` and `--decodable`.

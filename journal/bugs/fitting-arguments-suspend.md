@@ -16,4 +16,4 @@ Keeping the flag set while the state loads would blame the caller for a state th
 
 **Test.** `state/fitting_arguments_suspend_component`, also with `--fuel`.
 
-**Replaced** by [`#[must_complete]`](../design/must-complete.md).
+**Replaced** by [a budget for decoding](../design/decoding-budget.md).

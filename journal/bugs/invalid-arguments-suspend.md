@@ -20,4 +20,4 @@ would make the module unusable on nodes of release 0.2.
 
 **Test.** The reproductions `known/invalid_arguments_suspend_component` and `known/costly_arguments_suspend_component`, with their variants.
 
-**Replaced** by [`#[must_complete]`](../design/must-complete.md).
+Release 0.4 [removed the flag](argument-suspends-marked-method.md), and 0.5 has it again.

@@ -15,7 +15,7 @@ Models that had not written the replacements compared them with the originals, m
 | `released_data` for formats 1 and 2 | `rollout rollback`, and the fulfilment of an old pending promise. | Open. |
 | `revocation_misses_node --removed-node`, and the fault tests' `wait_until_leading` | What the manual now lists as a limit; a starved node is restarted after the timeout. | Accepted. |
 | `forced_shard_sends_to_a_later_shard_after_comparing_their_channel` | It was deleted with the late comparisons. | Not replaced. |
-| `costly_result_suspends_watcher`, `costly_error_suspends_watcher`, and four reproductions with costly arguments | The entry point is now unmarked, so it cannot suspend. A marked one, or a deployed module with `on_trap = suspend`, is suspended by input that 0.3 rejected. | A [documented break](../design/must-complete.md). |
+| `costly_result_suspends_watcher`, `costly_error_suspends_watcher`, and four reproductions with costly arguments | The entry point is now unmarked, so it cannot suspend. A marked one, or a deployed module with `on_trap = suspend`, is suspended by input that 0.3 rejected. | [Restored](argument-suspends-marked-method.md). |
 | `http-order-failover`, and the kernel's test of sequential calls | The order between two clients. | A [documented break](../design/payers.md). |
 | `stress/retries_prolong_refusal` | That a client whose sends lack credit gets 429. It now waits. | The same. No test covered [sends that 0.3 saved](shared-lane-credit.md#sends-of-release-03); one does now, and fails. |
 | `a_leader_stays_after_a_single_stall` | A stall of 400 ms. It has 90, because a busy leader is now replaced after 100. | Accepted for the failover target. |

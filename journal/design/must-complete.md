@@ -22,6 +22,8 @@ The SDK's handlers for `retry_on_upgrade` and for a decision's deadline cannot k
 **Cost.** A deployed 0.3 module with `on_trap = suspend` counts as marked throughout, and arguments that are costly to decode suspend it again until it is rebuilt. An unmarked handler whose value exceeds a limit
 leaves a dead letter, where it got `InvalidResult`; that callee could as well never answer.
 
+**Revised.** The flag is back, with [a budget for decoding](decoding-budget.md), because [any caller of a marked method could suspend it](../bugs/argument-suspends-marked-method.md).
+
 **`vatwork resume`** printed "is running" although the held event trapped again a moment later. It now waits up to 5 s for the next delivery, and fails with the new reason.
 
 **Tests.** `crates/testkit/tests/state/must_complete.rs`, `resume_fails_if_the_trapped_event_suspends_its_component_again`, and the three reproductions above.

@@ -1,7 +1,7 @@
 # test: pass
 # test: pass --nested
 # test: pass --memory
-"""Invalid arguments below the size limit must be rejected, and must not stop the callee.
+"""Invalid arguments below the size limit must be rejected with `InvalidArguments`, and must not stop the callee.
 
 The trigger is 100,000 tagged enums that are written as arrays, whose decoding exhausts the fuel. With `--nested` it is
 one unknown field among 5,000 orders at a depth of 25. With `--memory` the decoding stays just below the memory limit,
@@ -40,7 +40,7 @@ def reproduce():
             cluster.query_json("resume", "escrow")
             result = cluster.run_command("call", "escrow", "submit_sets", '{"sets": []}', "--timeout", 5)
             return True, f"{status=}; after resume, another client gets {result.stdout or result.stderr}"
-        assert "invalid_arguments" in str(response) or "trapped" in str(response), f"response={str(response)[:200]}"
+        assert "invalid_arguments" in str(response), f"response={str(response)[:200]}"
     return False, "the arguments were rejected"
 
 

@@ -1,5 +1,9 @@
-# test: pass
-"""A counterparty's error must not suspend a component whose handler for it is not `#[must_complete]`.
+# test: fail
+# known issue: Hangs and crashes
+# trigger: A callee's error exceeds the limits of a `#[must_complete]` handler when `get_error` decodes it
+# effect: The watcher is [suspended](journal/bugs/costly-error-suspends.md) for all callers.
+# avoid: Do not decode an untrusted callee's error in such a handler, or run `resume --skip`.
+"""A counterparty's error must not suspend a watcher whose handler is `#[must_complete]`.
 
 The counterparty fails with 300 KB that take over 32 MiB when `get_error` decodes them. The control's error is a tenth
 as large.
@@ -23,12 +27,8 @@ def reproduce():
         result = cluster.run_command("call", "escrow", "get_events", "--timeout", 2)
         return result.exit_code == 0 and result.parse_json()
 
-    def has_dead_letter():
-        return "record_refusal" in cluster.run_command("dead-letters", "escrow").stdout
-
-    outcome = wait_until(lambda: find_suspension("escrow") or get_events() or has_dead_letter(), 30)
-    assert outcome, f"the handler neither ran nor left a dead letter: {find_suspension('peer')=}"
-    assert not IS_CONTROL or get_events(), "the handler did not run"
+    outcome = wait_until(lambda: find_suspension("escrow") or get_events(), 30)
+    assert outcome, f"the handler did not run: {find_suspension('peer')=}"
     return find_suspension("escrow"), f"{outcome=}"
 
 

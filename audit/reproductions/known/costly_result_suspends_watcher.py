@@ -1,12 +1,11 @@
 # test: pass
 # test: pass --rejection
 # test: pass --decodable
-"""A counterparty's answer must not suspend a component whose handler for it is not `#[must_complete]`.
+"""A counterparty's answer must not suspend a watcher whose handler is `#[must_complete]`.
 
 The counterparty returns 300 KB that take over 32 MiB when decoded. With `--rejection` it fails with causes of just
 under 2 MiB, which the watcher passes on with `resolver.settle`. The control's answers are a tenth as large.
 With `--decodable` the answer decodes within that limit, and its handler needs 16 MiB whatever the answer is.
-A handler that exceeds the limit leaves a dead letter.
 """
 
 import json
@@ -35,17 +34,17 @@ def reproduce():
         lines = cluster.run_command("inspect", name).stdout.splitlines()
         return next((line for line in lines if "suspended" in line), None)
 
-    def has_finished():
-        if IS_CONTROL or "--rejection" in sys.argv:
-            return cluster.call_method("escrow", "get_events")
-        return "_statement" in cluster.run_command("dead-letters", "escrow").stdout
+    def get_events():
+        result = cluster.run_command("call", "escrow", "get_events", "--timeout", 2)
+        return result.exit_code == 0 and result.parse_json()
 
-    wait_until(lambda: find_suspension("escrow") or has_finished(), 60)
+    outcome = wait_until(lambda: find_suspension("escrow") or get_events(), 60)
     suspension = find_suspension("escrow")
     assert not find_suspension("peer"), f"the answer itself exceeded a limit: {find_suspension('peer')}"
     if not suspension:
-        assert has_finished(), "the handler did not finish"
-        return False, f"events={cluster.call_method('escrow', 'get_events')}"
+        assert outcome, "the handler did not run"
+        assert "--decodable" not in sys.argv or outcome == ["audit"], f"the handler got no value: {outcome}"
+        return False, f"the handler ran: {outcome}"
     cluster.run_command("resume", "escrow")
     is_suspended_again = bool(wait_until(lambda: find_suspension("escrow"), 3))
     return True, f"{suspension} {is_suspended_again=}"

@@ -1,7 +1,7 @@
 # test: pass
 # test: pass --sequence
 # test: pass requires=release-0.2 --sdk-0.2
-"""Invalid arguments below the size limit must be rejected, and must not stop the callee.
+"""Invalid arguments below the size limit must be rejected with `InvalidArguments`, and must not stop the callee.
 
 The trigger is an unknown field with 600,000 elements in a tagged enum. With `--sequence` it is a mistyped element
 after 600,000 valid ones. The control has 1,000. With `--sdk-0.2` release 0.2 deploys the component with a
@@ -36,7 +36,7 @@ def reproduce():
     status, response = cluster.send_http(1, f"/v1/components/escrow/call/{method}", arguments, token=token)
     summary = cluster.query_json("list")[0]
     if "suspended" not in str(summary["status"]).lower():
-        assert ("invalid_arguments" if IS_CONTROL else "exceeds the limit") in str(response), f"{status=} {response=}"
+        assert "invalid_arguments" in str(response), f"{status=} {response=}"
         return False, f"{status=} {response=}"
     cluster.query_json("resume", "escrow")
     result = cluster.run_command("call", "escrow", "count_amounts", '{"amounts": []}', "--timeout", 5)

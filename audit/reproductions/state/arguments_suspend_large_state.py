@@ -23,8 +23,7 @@ def find_violations():
             except CommandError as error:
                 if "suspended" in (status := cluster.run("list")):
                     return [f"set_count={count} suspends the component: {status}"]
-                assert "exceeds the limit" in str(error), error
-        cluster.call("escrow", "commit_leg")
+                assert "exceeded a limit" in str(error), error
     return []
 
 

@@ -1,4 +1,4 @@
-//! An escrow with a step that must complete, none of whose methods can panic.
+//! An escrow with `#[object(must_complete)]`, none of whose methods can panic.
 use std::collections::BTreeSet;
 
 use vatwork_sdk::prelude::*;
@@ -8,7 +8,7 @@ pub struct Escrow {
     terms: Vec<BTreeSet<u64>>,
 }
 
-#[object]
+#[object(must_complete)]
 impl Escrow {
     #[init]
     fn new(term_count: u32) -> Self {
@@ -16,9 +16,6 @@ impl Escrow {
     }
 
     pub fn submit_sets(&mut self, _sets: Vec<BTreeSet<u64>>) {}
-
-    #[must_complete]
-    pub fn commit_leg(&mut self) {}
 }
 
 component!(Escrow);

@@ -1,4 +1,4 @@
-//! An escrow with a step that must complete and 2,000 sets as its state, none of whose methods can panic.
+//! An escrow with `#[object(must_complete)]` and 2,000 sets as its state, none of whose methods can panic.
 use std::collections::BTreeSet;
 
 use vatwork_sdk::prelude::*;
@@ -19,7 +19,7 @@ pub struct Escrow {
     terms: Vec<BTreeSet<u64>>,
 }
 
-#[object]
+#[object(must_complete)]
 impl Escrow {
     #[init]
     fn new() -> Self {
@@ -29,9 +29,6 @@ impl Escrow {
     pub fn submit_sets(&self, _sets: Vec<BTreeSet<u64>>) {}
 
     pub fn submit_orders(&self, _orders: Vec<Order>) {}
-
-    #[must_complete]
-    pub fn commit_leg(&mut self) {}
 }
 
 component!(Escrow);

@@ -7,6 +7,9 @@ use crate::{Incarnation, LocalName, Value, codec::decode_value, limits::MAX_CAUS
 /// Starts the text of a `Failed` cause which reports that a call's result had an unexpected type.
 pub const INVALID_RESULT_PREFIX: &str = "vatwork.invalid_result: ";
 
+/// Starts the message of the `InvalidArguments` that an engine makes of a trap while the guest decodes its input.
+pub const DECODING_LIMIT_PREFIX: &str = "decoding the arguments exceeded a limit: ";
+
 /// How a promise settled.
 pub type Outcome<N = LocalName> = Result<Value<N>, Rejection<N>>;
 

@@ -30,6 +30,17 @@ pub(crate) struct GuestContext {
     pub memory: Option<Memory>,
     pub card_table: Option<Memory>,
     pub memory_limit_bytes: usize,
+    /// Present in a delivery until the guest marks the end of its input's decoding.
+    pub initial_budget: Option<InitialBudget>,
+    /// The fuel that the guest had used at that mark.
+    pub decoding_fuel: u64,
+}
+
+/// The state in which a delivery began.
+#[derive(Clone, Copy)]
+pub(crate) struct InitialBudget {
+    pub total_fuel: u64,
+    pub memory_bytes: usize,
 }
 
 impl ResourceLimiter for GuestContext {
@@ -69,15 +80,32 @@ pub(crate) fn create_linker(engine: &wasmtime::Engine) -> Result<Linker<GuestCon
     Ok(linker)
 }
 
-/// Consumes the input, so that a guest cannot make the host copy it again for no fuel.
+/// Consumes the input, so that a guest cannot make the host copy it again for no fuel. Without an
+/// input, it marks the end of the decoding.
 fn read_input(mut caller: Caller<'_, GuestContext>, pointer: u32) -> Result<()> {
     let length = caller.data().input.len();
+    if length == 0 {
+        return renew_limits(caller);
+    }
     let (destination, context) = get_guest_bytes(&mut caller, pointer, length)?;
     destination.copy_from_slice(&context.input);
     context.input.clear();
     let card_table = context.card_table.expect("no guest code runs during instantiation");
     mark_cards(card_table.data_mut(&mut caller), pointer as usize..pointer as usize + length);
     Ok(())
+}
+
+/// Returns the fuel and the memory that decoding has used, once in a delivery. Otherwise a sender could choose
+/// an input that just decodes, and so make any method trap.
+fn renew_limits(mut caller: Caller<'_, GuestContext>) -> Result<()> {
+    let Some(initial) = caller.data_mut().initial_budget.take() else { return Ok(()) };
+    let memory = caller.data().memory.expect("no guest code runs during instantiation");
+    let (remaining_fuel, memory_bytes) = (caller.get_fuel()?, memory.data_size(&caller));
+    let context = caller.data_mut();
+    context.decoding_fuel = initial.total_fuel - remaining_fuel;
+    context.memory_limit_bytes =
+        context.memory_limit_bytes.saturating_add(memory_bytes - initial.memory_bytes);
+    caller.set_fuel(initial.total_fuel)
 }
 
 fn write_output(mut caller: Caller<'_, GuestContext>, pointer: u32, length: u32) -> Result<()> {

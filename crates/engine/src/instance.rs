@@ -5,18 +5,21 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use vatwork_abi::ModuleHash;
+use vatwork_abi::{Completion, DECODING_LIMIT_PREFIX, ModuleHash};
 use vatwork_types::engine::ExecutionLimits;
 use wasmtime::{Global, Memory, Result, Store, TypedFunc, Val, error::Context, format_err};
 
 use crate::{
-    imports::GuestContext,
+    host_failure::is_host_failure,
+    imports::{GuestContext, InitialBudget},
     instrument::write_barrier::{CARD_TABLE_NAME, drain_dirty_ranges},
     linking::LinkedModule,
     memory_image::MemoryImage,
 };
 
 const OS_PAGE_BYTES: usize = 4096;
+/// For a call of `vatwork_is_decoding_arguments`.
+const TRAP_QUERY_FUEL: u64 = 1000;
 
 /// An export that the engine calls.
 #[derive(Clone, Copy)]
@@ -35,6 +38,7 @@ pub(crate) struct GuestInstance {
     describe: TypedFunc<(), ()>,
     describe_defaults: Option<TypedFunc<(), ()>>,
     check_overflow: Option<TypedFunc<(), ()>>,
+    is_decoding_arguments: Option<TypedFunc<(), u32>>,
     deliver: TypedFunc<u32, ()>,
     memory: Memory,
     card_table: Memory,
@@ -82,6 +86,9 @@ impl GuestInstance {
                 .get_typed_func(&mut store, "vatwork_describe_defaults")
                 .ok(),
             check_overflow: instance.get_typed_func(&mut store, "vatwork_check_overflow").ok(),
+            is_decoding_arguments: instance
+                .get_typed_func(&mut store, "vatwork_is_decoding_arguments")
+                .ok(),
             deliver: instance
                 .get_typed_func(&mut store, "vatwork_deliver")
                 .context("the module must export `vatwork_deliver(i32)`")?,
@@ -112,6 +119,12 @@ impl GuestInstance {
         let context = self.store.data_mut();
         context.input = input;
         context.memory_limit_bytes = limits.memory_bytes;
+        context.decoding_fuel = 0;
+        context.initial_budget =
+            matches!(entry_point, EntryPoint::Deliver).then_some(InitialBudget {
+                total_fuel: limits.total_fuel,
+                memory_bytes: self.initial_memory.memory_bytes,
+            });
         self.store.fuel_async_yield_interval(Some(limits.slice_fuel))?;
         self.store.set_fuel(limits.total_fuel)?;
         match entry_point {
@@ -122,9 +135,33 @@ impl GuestInstance {
                 let export = export.as_ref().context("the module lacks the optional export")?;
                 export.call_async(&mut self.store, ()).await?
             }
-            EntryPoint::Deliver => self.deliver.call_async(&mut self.store, input_length).await?,
+            EntryPoint::Deliver => {
+                if let Err(trap) = self.deliver.call_async(&mut self.store, input_length).await {
+                    let used_fuel = self.get_used_fuel(limits)?;
+                    return self.reject_undecodable_input(trap).await.map(|()| used_fuel);
+                }
+            }
         }
-        Ok(limits.total_fuel - self.store.get_fuel()?)
+        self.get_used_fuel(limits)
+    }
+
+    fn get_used_fuel(&self, limits: ExecutionLimits) -> Result<u64> {
+        Ok(self.store.data().decoding_fuel + (limits.total_fuel - self.store.get_fuel()?))
+    }
+
+    /// Returns `trap`, unless the guest was decoding its input. Then the output is `InvalidArguments`.
+    async fn reject_undecodable_input(&mut self, trap: wasmtime::Error) -> Result<()> {
+        let export = self.is_decoding_arguments.as_ref().filter(|_| !is_host_failure(&trap));
+        let Some(export) = export else { return Err(trap) };
+        self.store.data_mut().initial_budget = None;
+        self.store.set_fuel(TRAP_QUERY_FUEL)?;
+        if !matches!(export.call_async(&mut self.store, ()).await, Ok(1)) {
+            return Err(trap);
+        }
+        let message = format!("{DECODING_LIMIT_PREFIX}{trap:#}");
+        let output = postcard::to_stdvec(&Completion::InvalidArguments { message })?;
+        self.store.data_mut().output = Some(output);
+        Ok(())
     }
 
     /// Restores the state after instantiation. Returns false if memory grew, which Wasm cannot undo.

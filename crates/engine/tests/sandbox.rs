@@ -293,3 +293,24 @@ fn module_that_is_costly_to_compile_is_refused() {
         assert!(message.contains(expected), "expected={expected:?} message={message:?}");
     }
 }
+
+#[test]
+fn end_of_the_decoding_renews_the_fuel_and_the_memory_once() {
+    let use_fuel = "(local.set $length (i32.const 100000))
+        (loop (br_if 0 (local.tee $length (i32.sub (local.get $length) (i32.const 1)))))";
+    for (step, expected_trap) in
+        [("(drop (memory.grow (i32.const 3)))", "exceeds the limit"), (use_fuel, "out of fuel")]
+    {
+        let run_steps = |steps: &[&str]| {
+            let body =
+                format!("{} (call $write_output (i32.const 0) (i32.const 0))", steps.concat());
+            run_delivery(&*load_module("", &body), b"input")
+        };
+        let read = "(call $read_input (i32.const 0))";
+        assert_eq!(run_steps(&[read, step, read, step]), Ok(Vec::new()));
+        for steps in [&[read, step, step][..], &[read, step, read, step, read, step]] {
+            let trap = run_steps(steps).unwrap_err();
+            assert!(trap.contains(expected_trap), "{trap}");
+        }
+    }
+}

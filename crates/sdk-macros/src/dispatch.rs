@@ -99,7 +99,7 @@ pub fn generate_handler_entry(
             invoke: |context, outcomes| {
                 let context = ::vatwork_sdk::private::Stored::<#struct_name>::from_record(context);
                 let (object, arguments) = (context.get_bound_object(), context.value);
-                let input = <#input_type as ::vatwork_sdk::HandlerInput>::from_outcomes(outcomes);
+                let input = ::vatwork_sdk::private::decode_handler_input::<#input_type>(outcomes);
                 #body
             },
         }

@@ -18,7 +18,10 @@ use crate::{
     name::Name,
     object::find_borrowed_object,
     record::encode_record,
-    runtime::host::{invoke_syscall, request_flag, request_name},
+    runtime::{
+        dispatch::decode_untrusted_value,
+        host::{invoke_syscall, request_flag, request_name},
+    },
 };
 
 /// A handler's name and context, ready to be attached to a source of `Input`.
@@ -150,7 +153,8 @@ impl HandlerInput for () {
 impl<T: Data> HandlerInput for Outcome<T> {
     fn from_outcomes(outcomes: Vec<abi::Outcome>) -> Self {
         let [outcome] = convert_to_array(outcomes);
-        decode_outcome(outcome)
+        // A join traps instead, because valid values can exceed a limit together.
+        decode_untrusted_value(|| decode_outcome(outcome))
     }
 
     fn describe_outcomes(collector: &mut LayoutCollector) -> TypeIndex {

@@ -1,4 +1,4 @@
-//! An escrow with a step that must complete that reads a counterparty's error, and that counterparty.
+//! An escrow with `#[object(must_complete)]` that reads a counterparty's error, and that counterparty.
 use vatwork_sdk::prelude::*;
 
 #[data]
@@ -15,7 +15,7 @@ pub struct Line {
 #[data]
 pub struct EmptyLine {}
 
-#[object]
+#[object(must_complete)]
 impl Escrow {
     pub fn refuse_statement(&self, line_count: u32) -> Result<(), Vec<EmptyLine>> {
         Err(Vec::from_iter((0..line_count).map(|_| EmptyLine {})))
@@ -34,9 +34,6 @@ impl Escrow {
     pub fn get_events(&self) -> Vec<String> {
         self.events.clone()
     }
-
-    #[must_complete]
-    pub fn commit_leg(&mut self) {}
 }
 
 component!(Escrow);

@@ -1,4 +1,4 @@
-//! An escrow with a step that must complete, none of whose methods can panic.
+//! An escrow with `#[object(must_complete)]`, none of whose methods can panic.
 use std::collections::BTreeSet;
 
 use vatwork_sdk::prelude::*;
@@ -14,16 +14,13 @@ pub enum Order {
 #[derive(Default)]
 pub struct Escrow {}
 
-#[object]
+#[object(must_complete)]
 impl Escrow {
     pub fn submit_order(&self, _order: Order) {}
 
     pub fn submit_orders(&self, _orders: Vec<Order>) {}
 
     pub fn submit_sets(&self, _sets: Vec<BTreeSet<u64>>) {}
-
-    #[must_complete]
-    pub fn commit_leg(&mut self) {}
 }
 
 component!(Escrow);

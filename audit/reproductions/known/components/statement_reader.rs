@@ -1,4 +1,4 @@
-//! An escrow with a step that must complete that reads a counterparty's answer, and that counterparty.
+//! An escrow with `#[object(must_complete)]` that reads a counterparty's answer, and that counterparty.
 use vatwork_sdk::prelude::*;
 
 #[data]
@@ -15,7 +15,7 @@ pub struct Line {
 #[data]
 pub struct EmptyLine {}
 
-#[object]
+#[object(must_complete)]
 impl Escrow {
     pub fn get_statement(&self, line_count: u32) -> Vec<EmptyLine> {
         Vec::from_iter((0..line_count).map(|_| EmptyLine {}))
@@ -67,9 +67,6 @@ impl Escrow {
     pub fn get_events(&self) -> Vec<String> {
         self.events.clone()
     }
-
-    #[must_complete]
-    pub fn commit_leg(&mut self) {}
 }
 
 component!(Escrow);

@@ -1,4 +1,4 @@
-//! An escrow, none of whose methods can panic.
+//! An escrow with `#[object(must_complete)]`, none of whose methods can panic.
 use vatwork_sdk::prelude::*;
 
 #[data]
@@ -11,7 +11,7 @@ pub enum Order {
 #[derive(Default)]
 pub struct Escrow {}
 
-#[object]
+#[object(must_complete)]
 impl Escrow {
     pub fn submit_order(&self, _order: Order) {}
 

@@ -1,7 +1,8 @@
 //! Deliveries that have yielded. Each holds a guest instance, so their number is bounded: one that
 //! yields without a free slot is discarded, and starts again when a slot is reserved for it.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
+use vatwork_abi::LocalName;
 
 use crate::{
     Kernel,
@@ -21,6 +22,8 @@ pub struct Executions {
     discarded_lanes: FxHashMap<HolderId, (Lane, Owners)>,
     /// Slots held until each component's next turn.
     reserved: FxHashMap<HolderId, Lane>,
+    /// The watchers that run again, because the guest could not decode their value within its limits.
+    pub undecodable_watchers: FxHashSet<(HolderId, LocalName)>,
     /// The emptied tables of the latest committed transaction.
     pub spare_changes: Option<Box<Changes>>,
     pub(super) shadows: super::shadow::Shadows,

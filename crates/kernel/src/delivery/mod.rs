@@ -149,7 +149,9 @@ impl Kernel {
                     self.pop_event(component, lane);
                     return;
                 }
-                self.open_scope(&mut transaction).import_notification(watcher, max_bytes)
+                let is_undecodable = self.is_value_undecodable(component, watcher);
+                let mut scope = self.open_scope(&mut transaction);
+                scope.import_notification(watcher, max_bytes, is_undecodable)
             }
         };
         match input {
@@ -315,7 +317,8 @@ impl Kernel {
     fn commit_event(&mut self, component: HolderId, lane: Lane, transaction: Transaction) {
         self.count_delivery(&transaction, lane, false);
         let event = self.pop_event(component, lane);
-        if let Event::Notification { .. } = event {
+        if let Event::Notification { watcher, .. } = event {
+            self.executions.undecodable_watchers.remove(&(component, watcher));
             self.grant_retry_permit(&transaction);
         }
         if let Event::Message(message) = &event
@@ -335,6 +338,9 @@ impl Kernel {
         transaction: &Transaction,
         rejection: Rejection<Identity>,
     ) {
+        if self.repeat_undecodable_notification(component, lane, &rejection.reason) {
+            return;
+        }
         self.count_delivery(transaction, lane, true);
         let version = transaction.get_version();
         match rejection.reason {

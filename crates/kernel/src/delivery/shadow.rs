@@ -174,8 +174,12 @@ impl Kernel {
         let limits = self.config.execution_limits;
         let input = match *self.store.peek_event(component, lane) {
             Event::Notification { watcher, .. } => {
-                Scope::new(&mut transaction, &mut self.store, &mut names)
-                    .import_notification(watcher, limits.memory_bytes)
+                let is_undecodable = self.is_value_undecodable(component, watcher);
+                Scope::new(&mut transaction, &mut self.store, &mut names).import_notification(
+                    watcher,
+                    limits.memory_bytes,
+                    is_undecodable,
+                )
             }
             _ => Scope::new(&mut transaction, &mut self.store, &mut names).import_message(lane),
         };

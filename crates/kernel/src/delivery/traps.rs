@@ -1,7 +1,8 @@
-//! What follows a trap. The entry point alone decides whether it suspends the component, because the kernel cannot
-//! tell whether the code, the state or the input caused it. See `journal/design/must-complete.md`.
+//! What follows a trap. The engine reports one during the decoding of the input as `InvalidArguments`. For any other,
+//! the entry point alone decides whether it suspends the component, because the kernel cannot tell whether the
+//! code, the state or the input caused it. See `journal/design/must-complete.md` and `decoding-budget.md`.
 
-use vatwork_abi::{EntryPoint, Rejection};
+use vatwork_abi::{DECODING_LIMIT_PREFIX, EntryPoint, LocalName, Reason, Rejection};
 use vatwork_types::inspect::TrapRecord;
 
 use super::dead_letters::describe_reason;
@@ -10,7 +11,7 @@ use crate::{
     identity::{HolderId, Identity},
     storage::{
         rows::{Event, Lane, Referent, Status},
-        schema::EntryKey,
+        schema::{EntryKey, WatcherKey},
     },
     transaction::{Version, get_schema_name},
 };
@@ -33,6 +34,29 @@ impl Kernel {
         } else {
             self.reject_event(component, lane, rejection);
         }
+    }
+
+    /// Returns whether the head of `lane`, whose delivery has failed with `reason`, stays there to be delivered once
+    /// more without its value. A join does not, because it is unknown which of its values exceeded the limit.
+    pub(super) fn repeat_undecodable_notification(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        reason: &Reason<Identity>,
+    ) -> bool {
+        let Event::Notification { watcher, .. } = *self.store.peek_event(component, lane) else {
+            return false;
+        };
+        let watchers = &mut self.executions.undecodable_watchers;
+        !watchers.remove(&(component, watcher))
+            && matches!(reason, Reason::InvalidArguments { message } if message.starts_with(DECODING_LIMIT_PREFIX))
+            && (self.store.get(WatcherKey(component, watcher)))
+                .is_some_and(|row| row.subscriptions.len() == 1)
+            && watchers.insert((component, watcher))
+    }
+
+    pub(super) fn is_value_undecodable(&self, component: HolderId, watcher: LocalName) -> bool {
+        self.executions.undecodable_watchers.contains(&(component, watcher))
     }
 
     fn record_trap(

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 use vatwork_abi::{
-    Completion, Event, Failure, LocalName, Reason, Record, Rejection, SchemaOwner, Value,
+    Completion, Event, Failure, INVALID_RESULT_PREFIX, LocalName, Reason, Record, Rejection,
+    SchemaOwner, Value,
 };
 use vatwork_types::method_counts::MethodCounts;
 
 use super::{Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name};
 use crate::{
-    delivery::{DELIVERY_COST_NS, Purpose, dead_letters::truncate_text},
+    delivery::{DELIVERY_COST_NS, Purpose, dead_letters::truncate_text, routing::create_failure},
     identity::{Identity, Message, Sender, map_outcome, map_value},
     inspect::method_meter::{EntryIndex, MethodSample},
     names::{get_lifetime, get_root_name},
@@ -115,11 +116,13 @@ impl Scope<'_> {
         Ok(input)
     }
 
-    /// Encodes the delivery of a due watcher. Its outcomes must fit in `max_bytes`.
+    /// Encodes the delivery of a due watcher. Its outcomes must fit in `max_bytes`. With `is_undecodable`, the guest
+    /// gets `InvalidResult` instead of each value.
     pub fn import_notification(
         &mut self,
         name: LocalName,
         max_bytes: usize,
+        is_undecodable: bool,
     ) -> Result<Vec<u8>, Reason<Identity>> {
         let watcher = self.store.get(WatcherKey(self.holder, name)).cloned();
         let watcher = watcher.expect("watcher is not cancelled");
@@ -132,6 +135,10 @@ impl Scope<'_> {
             let promise = self.store.get_promise(subscription.promise);
             self.transaction.retry = self.transaction.retry.max(extend_retry_chain(promise));
             let mut outcome = promise.outcome.clone().expect("watched promise is settled");
+            if is_undecodable && outcome.is_ok() {
+                let text = format!("{INVALID_RESULT_PREFIX}decoding the value exceeded a limit");
+                outcome = Err(create_failure(&text));
+            }
             total_bytes += get_outcome_bytes(&outcome);
             check_limit("joined_outcome_bytes", total_bytes, max_bytes)
                 .map_err(|message| Reason::Trapped { message })?;

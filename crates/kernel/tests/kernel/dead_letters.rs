@@ -149,6 +149,31 @@ fn rejected_result_of_a_one_way_message_is_a_dead_letter_that_is_not_redelivered
 }
 
 #[test]
+fn undecodable_value_reaches_its_handler_as_an_invalid_result() {
+    let (mut client, is_outcome_unknown) = (Client::new(1), Rc::new(Cell::new(false)));
+    let flag = is_outcome_unknown.clone();
+    let run_event = move |guest: &mut Guest, event: Event| match event {
+        Event::Notification { outcomes, .. } => match &outcomes[0] {
+            Ok(_) => {
+                Ok(Completion::InvalidArguments { message: format!("{DECODING_LIMIT_PREFIX}fuel") })
+            }
+            Err(rejection) => {
+                flag.set(rejection.reason.is_outcome_unknown());
+                Ok(Completion::Return(Value::null()))
+            }
+        },
+        event => run_service(guest, event),
+    };
+    let module = client.engine.register_module(create_service_manifest(1), run_event);
+    let Spawned { root, .. } = from_value(&client.try_spawn(1, module, ()).unwrap());
+    let calls = Calls { target: root, method: "echo".into(), count: 1, retry_count: 0 };
+    client.call_method::<()>(root, "call_many", calls);
+    client.run_until_idle();
+    assert!(is_outcome_unknown.get() && client.list_dead_letters(root).is_empty());
+    client.audit_state();
+}
+
+#[test]
 fn result_of_a_one_way_message_is_a_dead_letter_only_if_its_resolver_is_in_the_lost_shard() {
     let mut client = Client::new(3);
     let run_event = |guest: &mut Guest, event: Event| match event {

@@ -58,6 +58,11 @@ macro_rules! component {
                 COMPONENT.run_delivery(input_length)
             }
 
+            #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
+            extern "C" fn vatwork_is_decoding_arguments() -> u32 {
+                $crate::private::is_decoding_arguments().into()
+            }
+
             // This is compiled with the component's own `overflow-checks`.
             #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
             extern "C" fn vatwork_check_overflow() {
@@ -70,7 +75,7 @@ macro_rules! component {
 
             // Marks the component as used on the host, where nothing is exported.
             let _ = (vatwork_describe, vatwork_describe_defaults, vatwork_deliver);
-            let _ = (vatwork_check_overflow, vatwork_needs_build_checks);
+            let _ = (vatwork_is_decoding_arguments, vatwork_check_overflow, vatwork_needs_build_checks);
         };
     };
 }

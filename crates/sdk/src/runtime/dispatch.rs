@@ -1,8 +1,10 @@
 //! Routes a delivery to the author's code.
 
+use std::cell::Cell;
+
 use serde::{Serialize, de::DeserializeOwned};
 use vatwork_abi::{
-    Completion, Delivery, Event, LocalName, Record, Value,
+    Completion, Delivery, Event, LocalName, Outcome, Record, Value,
     codec::{self, NoArguments},
 };
 
@@ -12,7 +14,7 @@ use super::{
 };
 pub use crate::object::Access;
 use crate::{
-    Error, MethodResult, Object, Result,
+    Error, HandlerInput, MethodResult, Object, Result,
     environment::{Environment, get_environment},
     object::{access_object, access_record, get_root_fallback_count},
 };
@@ -59,8 +61,40 @@ impl Component {
     }
 }
 
+thread_local! {
+    static IS_DECODING_ARGUMENTS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The engine asks this after a trap. Input that exhausts the fuel, memory or stack while it is decoded is its
+/// sender's fault, so it gets `InvalidArguments` and cannot suspend the component.
+pub fn is_decoding_arguments() -> bool {
+    IS_DECODING_ARGUMENTS.get()
+}
+
+pub(super) fn end_argument_decoding() {
+    IS_DECODING_ARGUMENTS.set(false);
+}
+
+/// Runs `decode` on a watched promise's value. If that exceeds a limit, the kernel repeats the delivery
+/// with `InvalidResult`.
+pub(crate) fn decode_untrusted_value<T>(decode: impl FnOnce() -> T) -> T {
+    IS_DECODING_ARGUMENTS.set(true);
+    let value = decode();
+    end_argument_decoding();
+    value
+}
+
+pub fn decode_handler_input<T: HandlerInput>(outcomes: Vec<Outcome>) -> T {
+    let input = T::from_outcomes(outcomes);
+    host::mark_decoded_input();
+    input
+}
+
 pub fn decode_arguments<T: Serialize + DeserializeOwned>(arguments: &Value) -> DeliveryResult<T> {
+    IS_DECODING_ARGUMENTS.set(true);
+    // After an error the flag stays set, because reporting it can exceed a limit too.
     codec::decode_arguments(arguments)
+        .inspect(|_| end_argument_decoding())
         .map_err(|error| Completion::InvalidArguments { message: error.to_string() })
 }
 
@@ -74,6 +108,7 @@ pub fn run_method<T: Object, R: MethodResult>(
     access: Access,
     method: impl FnOnce(&mut T) -> R,
 ) -> DeliveryResult<Value> {
+    host::mark_decoded_input();
     Ok(access_record(object, record, access, method).into_value()?)
 }
 

@@ -54,6 +54,8 @@ mod imports {
 /// Makes a panic trap with its message and source location.
 pub(super) fn install_panic_hook() {
     std::panic::set_hook(Box::new(|information| {
+        // A panic in the author's `Deserialize` is an ordinary trap.
+        super::dispatch::end_argument_decoding();
         let message = information.payload_as_str().unwrap_or_default();
         let text = match information.location() {
             Some(location) => format!("panicked at {location}: {message}"),
@@ -73,6 +75,12 @@ pub(super) type MigrationScope = (Option<LocalName>, bool);
 
 pub(super) fn read_delivery(length: usize) -> (Delivery, Option<MigrationScope>) {
     super::input::decode_extended_input(&imports::copy_input(length))
+}
+
+/// Makes the engine return the fuel and the memory that the delivery has used so far.
+pub(super) fn mark_decoded_input() {
+    // Every earlier input has been read.
+    imports::copy_input(0);
 }
 
 pub(super) fn write_output(output: &impl Serialize) {

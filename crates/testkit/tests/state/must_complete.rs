@@ -26,6 +26,11 @@ const SOURCE: &str = r#"
             self.balance += amount;
         }
 
+        #[must_complete]
+        pub fn commit_lines(&mut self, lines: Vec<Line>) {
+            self.balance += lines.len() as u64;
+        }
+
         pub fn schedule(&self, amount: u64, is_leg: bool) {
             let handlers = Self::handlers();
             let handler = if is_leg { handlers.refund_leg(amount) } else { handlers.pay_interest(amount) };
@@ -53,6 +58,11 @@ const SOURCE: &str = r#"
     }
 
     #[data]
+    pub struct Line {
+        amounts: Option<[u128; 32]>,
+    }
+
+    #[data]
     pub struct Teller {}
 
     #[object(must_complete)]
@@ -65,8 +75,12 @@ const SOURCE: &str = r#"
     component!(Account, Teller);
 "#;
 
+#[data]
+struct EmptyLine {}
+
 #[interface]
 trait Account {
+    fn commit_lines(&self, lines: Vec<EmptyLine>);
     fn credit(&self, amount: u64);
     fn commit_leg(&self, amount: u64);
     fn schedule(&self, amount: u64, is_leg: bool);
@@ -116,6 +130,20 @@ fn trap_in_a_marked_method_handler_or_kind_holds_its_event() {
 }
 
 #[test]
+fn arguments_that_exceed_a_limit_while_they_are_decoded_suspend_no_marked_method() {
+    let (mut cluster, account) = create_account();
+    let commit_lines =
+        |count| account.commit_lines(Vec::from_iter((0..count).map(|_| EmptyLine {})));
+    cluster.send(commit_lines(100_000));
+    cluster.run_until_idle();
+    assert_eq!(cluster.get_dead_letters(account).len(), 1);
+    let rejection = cluster.call(commit_lines(100_000)).unwrap_err();
+    assert!(matches!(rejection.get_reason(), Reason::InvalidArguments { .. }), "{rejection:?}");
+    cluster.call(commit_lines(2)).unwrap();
+    assert_eq!(cluster.call(account.get_balance()), Ok(3));
+}
+
+#[test]
 fn upgrade_warns_of_each_removed_mark() {
     let (mut cluster, account) = create_account();
     let unmarked = CURRENT_SDK.compile_module(&SOURCE.replace("#[must_complete]", "")).unwrap();
@@ -123,6 +151,6 @@ fn upgrade_warns_of_each_removed_mark() {
     let upgrade = cluster.get_admin(account).upgrade(module, &(), Default::default());
     let report = cluster.call(upgrade).unwrap();
     let expected = "no #[must_complete], so a trap is now a rejection or a dead letter in \
-                    Account.commit_leg, Account.release_leg";
+                    Account.commit_leg, Account.commit_lines, Account.release_leg";
     assert_eq!(report.warnings, [expected]);
 }
