@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Security
-# trigger: Nodes are added to a cluster after `cluster init --successor-of` has prepared its standby
-# effect: The standby admits those nodes, which can get an operator token. Both issue the same node IDs.
-# avoid: Create the successor again after adding nodes.
+# test: pass
 """A successor that was prepared in advance admits the keys of nodes that the original cluster got afterwards.
 
 The original has nodes 1 to 3, and the standby gets 4 to 6. The original then adds its own 4 to 7, and is lost.

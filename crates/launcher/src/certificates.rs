@@ -21,6 +21,8 @@ pub(crate) struct CertificateAuthority {
     key: KeyPair,
     /// The client hosts of earlier clusters. Any of them can be pointed at any node.
     pub inherited_hosts: Vec<String>,
+    /// The names that tell this cluster's nodes from those of other clusters with the same authority.
+    pub cluster_names: Vec<String>,
 }
 
 /// PEM text.
@@ -36,6 +38,7 @@ impl CertificateAuthority {
             parameters: build_authority_parameters(authority_id),
             key,
             inherited_hosts: Vec::new(),
+            cluster_names: Vec::new(),
         })
     }
 
@@ -58,6 +61,7 @@ impl CertificateAuthority {
             parameters: build_authority_parameters(authority_id),
             key,
             inherited_hosts: Vec::new(),
+            cluster_names: Vec::new(),
         })
     }
 
@@ -70,8 +74,12 @@ impl CertificateAuthority {
     ) -> Result<Identity> {
         let node_name = format_node_tls_name(member.id);
         let names = [&node_name, vatwork_api::TLS_SERVER_NAME, member.client_address.get_host()];
-        let aliases =
-            self.inherited_hosts.iter().map(String::as_str).filter(|host| !names.contains(host));
+        let aliases = self
+            .cluster_names
+            .iter()
+            .chain(&self.inherited_hosts)
+            .map(String::as_str)
+            .filter(|host| !names.contains(host));
         let names = Vec::from_iter(names.into_iter().chain(aliases).map(str::to_owned));
         let mut parameters = CertificateParams::new(names)?;
         parameters.distinguished_name.push(DnType::CommonName, node_name);

@@ -6,8 +6,9 @@
 //! ca-key.pem     the newest one's private key, needed only to issue certificates
 //! authority-id   the ID in the authorities' names, if they come from another cluster
 //! earlier-hosts  that cluster's client hosts, one a line, which every certificate also names
+//! named-cluster  marks a successor whose certificates also name its cluster ID
 //! client.toml    endpoints and the first operator token
-//! last-node-id   the highest ID that was issued to an added node
+//! last-node-id   the highest ID that was issued to an added node, or left to the predecessor
 //! revoked-N      marks node N as removed: `ca.pem` excludes it, and its directory is ignored
 //! node-N/        all that node N needs: node.toml, cluster.toml, ca.pem, node.pem, node-key.pem
 //! ```
@@ -29,7 +30,7 @@ use vatwork_api::{ClientConfig, token::generate_token};
 use vatwork_control::{DEFAULT_REPLICA_COUNT, get_default_shard_count};
 use vatwork_node::{
     Address, ClusterFile, ClusterId, InitialToken, Member, NodeConfig, NodeSettings, SeedList,
-    check_distinct_members, write_bootstrap_permit,
+    check_distinct_members, format_successor_tls_names, write_bootstrap_permit,
 };
 use vatwork_types::{NodeId, cluster_map::Grant};
 
@@ -44,12 +45,16 @@ pub(crate) const NODE_CERTIFICATE_FILE: &str = "node.pem";
 pub(crate) const NODE_KEY_FILE: &str = "node-key.pem";
 const AUTHORITY_ID_FILE: &str = "authority-id";
 const EARLIER_HOSTS_FILE: &str = "earlier-hosts";
+const NAMED_CLUSTER_FILE: &str = "named-cluster";
 const LAST_NODE_FILE: &str = "last-node-id";
 const NODE_DIRECTORY_PREFIX: &str = "node-";
 pub(crate) const REVOCATION_FILE_PREFIX: &str = "revoked-";
 
 /// The added nodes that a node lists, to find the cluster when its founders are gone or empty.
 const MAX_SEED_COUNT: usize = 4;
+/// A successor's node IDs follow the next multiple of this. The predecessor can still add nodes, and once it
+/// revokes one, its clients refuse every node with that ID.
+const NODE_ID_RANGE_SIZE: u32 = 10_000;
 /// Every handshake transfers the certificate that names them.
 const MAX_INHERITED_HOST_COUNT: usize = 64;
 /// A client learns the other nodes from any one of its endpoints.
@@ -150,13 +155,23 @@ impl ClusterDirectory {
         Ok(NodeId(nodes.iter().max().map_or(1, |node| node.0 + 1)))
     }
 
-    /// Prepares a new cluster that the clients of the one in `predecessor` trust. Its nodes get new
-    /// IDs, and its `ca.pem` excludes the predecessor's nodes, so their keys give no access to it.
+    /// The IDs that this cluster has issued, and those of its predecessors that `ca.pem` excludes.
+    pub fn list_issued_nodes(&self) -> Result<BTreeSet<NodeId>> {
+        let first_id = self.load_cluster_file()?.nodes.iter().map(|member| member.id.0).min();
+        let own_nodes = (first_id.unwrap_or(1)..self.get_next_node_id()?.0).map(NodeId);
+        Ok(own_nodes.chain(self.list_revoked_nodes()).collect())
+    }
+
+    /// Prepares a new cluster that the clients of the one in `predecessor` trust. Its nodes get distant IDs
+    /// and certificates that name it, so no key of the predecessor's nodes, present or future, gives access to it.
     pub fn inherit_authority(&self, predecessor: &Self) -> Result<()> {
         ensure!(!self.is_initialized(), "directory={:?} already holds a cluster", self.0);
         let cluster = predecessor.load_cluster_file()?;
         let authority = predecessor.load_authority(&cluster)?;
-        let earlier_nodes = Vec::from_iter((1..predecessor.get_next_node_id()?.0).map(NodeId));
+        let earlier_nodes = Vec::from_iter(predecessor.list_issued_nodes()?);
+        let last_reserved_id = (predecessor.get_next_node_id()?.0)
+            .checked_next_multiple_of(NODE_ID_RANGE_SIZE)
+            .context("the predecessor has used the last range of node IDs")?;
         let identity = authority.export_identity(&earlier_nodes)?;
         let authority_id = predecessor.get_authority_id(&cluster)?;
         let hosts = predecessor.list_client_hosts(&cluster, authority.inherited_hosts);
@@ -169,6 +184,8 @@ impl ClusterDirectory {
         for node in earlier_nodes {
             replace_file(&self.0, &format!("{REVOCATION_FILE_PREFIX}{node}"), "")?;
         }
+        replace_file(&self.0, LAST_NODE_FILE, &format!("{last_reserved_id}\n"))?;
+        replace_file(&self.0, NAMED_CLUSTER_FILE, "")?;
         replace_file(&self.0, CA_KEY_FILE, &identity.private_key)?;
         replace_file(&self.0, CA_CERTIFICATE_FILE, &identity.certificate)?;
         replace_file(&self.0, EARLIER_HOSTS_FILE, &(hosts.join("\n") + "\n"))?;
@@ -340,6 +357,10 @@ impl ClusterDirectory {
         if hosts_path.try_exists()? {
             authority.inherited_hosts =
                 read_text_file(&hosts_path)?.split_whitespace().map(str::to_owned).collect();
+        }
+        // The nodes of a successor that release 0.4 has created lack these names, and would refuse them.
+        if self.0.join(NAMED_CLUSTER_FILE).try_exists()? {
+            authority.cluster_names = format_successor_tls_names(cluster.cluster_id).into();
         }
         Ok(authority)
     }
@@ -526,6 +547,33 @@ mod tests {
         assert_eq!(directory.get_next_node_id().unwrap(), NodeId(4));
         fs::remove_dir_all(directory.get_node_directory(NodeId(3))).unwrap();
         assert_eq!(directory.get_next_node_id().unwrap(), NodeId(4));
+    }
+
+    #[test]
+    fn successors_share_no_node_id_with_the_later_nodes_of_their_predecessors() {
+        let parent = tempfile::tempdir().unwrap();
+        let mut predecessor = create_cluster(parent.path());
+        let mut expected_nodes = BTreeSet::from([NodeId(1), NodeId(2)]);
+        for expected_id in [10_001, 20_001] {
+            let successor = ClusterDirectory::new(parent.path().join(expected_id.to_string()));
+            successor.inherit_authority(&predecessor).unwrap();
+            let id = successor.get_next_node_id().unwrap();
+            assert_eq!(id, NodeId(expected_id));
+            successor
+                .initialize_cluster(ClusterShape::default(), &[specify_node(id.0, "a")])
+                .unwrap();
+            expected_nodes.insert(id);
+            assert_eq!(successor.list_issued_nodes().unwrap(), expected_nodes);
+
+            let added_id = predecessor.get_next_node_id().unwrap();
+            predecessor.add_nodes(&[specify_node(added_id.0, "b")]).unwrap();
+            predecessor.revoke_node(added_id).unwrap();
+            let path = successor.get_node_directory(id).join(NODE_CERTIFICATE_FILE);
+            let (certificate, authorities) =
+                (read_text_file(&path).unwrap(), predecessor.read_authorities().unwrap());
+            vatwork_node::verify_node_certificate(id, &certificate, &authorities).unwrap();
+            predecessor = successor;
+        }
     }
 
     #[test]

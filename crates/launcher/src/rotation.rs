@@ -65,7 +65,7 @@ impl ClusterDirectory {
     /// `client.toml`. The other nodes keep their certificates.
     pub fn revoke_node(&self, node: NodeId) -> Result<()> {
         ensure!(
-            (1..self.get_next_node_id()?.0).contains(&node.0),
+            self.list_issued_nodes()?.contains(&node),
             "directory={:?} has issued no certificate to node={node}",
             self.get_path()
         );

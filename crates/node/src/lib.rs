@@ -32,6 +32,7 @@ pub use startup::run_node;
 pub use store::STORE_DIRECTORY_NAME;
 pub use switch::prepare_switch;
 pub use tls::{
-    create_client_tls_config, create_crypto_provider, load_recovery_token, verify_node_certificate,
+    create_client_tls_config, create_crypto_provider, format_successor_tls_names,
+    load_recovery_token, verify_node_certificate,
 };
 pub use vatwork_host::BuildFormats;

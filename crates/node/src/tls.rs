@@ -6,22 +6,50 @@ use std::{path::Path, sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use rustls::{
     CertificateError, ClientConfig, NamedGroup, RootCertStore, ServerConfig,
-    client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier},
+    client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
     crypto::CryptoProvider,
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
-    server::WebPkiClientVerifier,
+    server::{ParsedCertificate, WebPkiClientVerifier},
     version::TLS13,
 };
-use vatwork_api::{format_node_tls_name, read_text_file, token::derive_recovery_token};
+use vatwork_api::{
+    TLS_SERVER_NAME, format_node_tls_name, read_text_file, token::derive_recovery_token,
+};
 use vatwork_types::NodeId;
 
-use crate::{NodeConfig, code_exchange::CODE_PROTOCOL_NAME};
+use crate::{ClusterId, NodeConfig, code_exchange::CODE_PROTOCOL_NAME};
 
 pub(crate) fn get_server_name(node: NodeId) -> ServerName<'static> {
     format_node_tls_name(node).try_into().expect("the name is a valid DNS name")
 }
 
+/// The DNS names by which a certificate proves its cluster, if that has inherited its authority from another one.
+/// The first lets the predecessor, whose certificates have neither, refuse it too.
+pub fn format_successor_tls_names(cluster_id: ClusterId) -> [String; 2] {
+    [format!("successor.{TLS_SERVER_NAME}"), format!("cluster-{cluster_id}.{TLS_SERVER_NAME}")]
+}
+
+/// Checks that the certificate `peer` has the same names of [`format_successor_tls_names`] as `own`. Their common
+/// authority does not prove that they belong to the same cluster.
+pub(crate) fn verify_same_cluster(
+    cluster_id: ClusterId,
+    own: &CertificateDer<'_>,
+    peer: &ParsedCertificate<'_>,
+) -> Result<()> {
+    let own = ParsedCertificate::try_from(own)?;
+    for text in format_successor_tls_names(cluster_id) {
+        let name = ServerName::try_from(text.as_str())?;
+        let has_name = |certificate| verify_server_name(certificate, &name).is_ok();
+        ensure!(
+            has_name(&own) == has_name(peer),
+            "the peer's certificate is for another cluster: only one of the two nodes has name={text}"
+        );
+    }
+    Ok(())
+}
+
 pub(crate) struct TlsConfigs {
+    pub own_certificate: CertificateDer<'static>,
     pub outbound_peer: Arc<ClientConfig>,
     pub inbound_peer: Arc<ServerConfig>,
     pub inbound_client: ServerConfig,
@@ -54,11 +82,13 @@ impl TlsConfigs {
         inbound_peer.send_tls13_tickets = 0;
         // A connection for packets names no protocol.
         inbound_peer.alpn_protocols = vec![CODE_PROTOCOL_NAME.into()];
+        let own_certificate = chain[0].clone();
         let inbound_client = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .with_no_client_auth()
             .with_single_cert(chain, key)?;
         Ok(Self {
+            own_certificate,
             outbound_peer: Arc::new(outbound_peer),
             inbound_peer: Arc::new(inbound_peer),
             inbound_client,
@@ -227,6 +257,23 @@ mod tests {
         });
         let expected = UnixTime::since_unix_epoch(get_expiry(200));
         assert_eq!(find_authority_expiry(node, &chain, &authorities), expected);
+    }
+
+    #[test]
+    fn predecessor_and_its_successors_refuse_each_other() {
+        let cluster_ids = [1, 2, 3].map(|byte| ClusterId([byte; 16]));
+        let certificates = cluster_ids.map(|cluster_id| {
+            let is_successor = cluster_id != cluster_ids[0];
+            let names = format_successor_tls_names(cluster_id).into_iter().filter(|_| is_successor);
+            let names = Vec::from_iter(names.chain([format_node_tls_name(NodeId(1))]));
+            rcgen::generate_simple_self_signed(names).unwrap().cert.der().clone()
+        });
+        for (cluster_id, own) in cluster_ids.into_iter().zip(&certificates) {
+            for peer in &certificates {
+                let result = verify_same_cluster(cluster_id, own, &peer.try_into().unwrap());
+                assert_eq!(result.is_ok(), own == peer, "{result:?}");
+            }
+        }
     }
 
     #[test]

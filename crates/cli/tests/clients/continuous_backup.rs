@@ -313,7 +313,7 @@ async fn applications_keep_their_tokens_and_keys_on_a_successor() {
     let mut target = TestCluster::start_with(1, |options| {
         ClusterDirectory::new(&options.data_directory).inherit_authority(&predecessor).unwrap();
     });
-    assert_eq!(target.nodes.get_node_ids(), [NodeId(2)]);
+    assert_eq!(target.nodes.get_node_ids(), [NodeId(10_001)]);
     assert_eq!(target.run_json(&format!("restore {path} --keep-tokens"))["kept_token_count"], 2);
     let kept_tokens = target.run("token list --json");
     let list_records = |text: &str| serde_json::from_str::<Vec<Value>>(text).unwrap();
@@ -323,7 +323,7 @@ async fn applications_keep_their_tokens_and_keys_on_a_successor() {
     // This stands for the change of a DNS name.
     let old_endpoint = config.endpoints[0].clone();
     config.endpoints = target.load_config().endpoints;
-    let mut http_client = HttpClient::new(&target, 2);
+    let mut http_client = HttpClient::new(&target, 10_001);
     let redirection = format!("{old_endpoint}:{}", config.endpoints[0]);
     http_client.address = old_endpoint;
     assert_eq!(

@@ -7,7 +7,8 @@ use std::{
 };
 
 use rustls::{
-    ClientConnection, StreamOwned, client::verify_server_name, server::ParsedCertificate,
+    ClientConnection, CommonState, StreamOwned, client::verify_server_name,
+    pki_types::CertificateDer, server::ParsedCertificate,
 };
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -19,7 +20,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use vatwork_types::NodeId;
 
 use super::handshake::Handshake;
-use crate::tls::{TlsConfigs, get_server_name};
+use crate::tls::{TlsConfigs, get_server_name, verify_same_cluster};
 
 /// TCP's own retransmission backoff would delay reconnection after a partition by up to minutes.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -39,6 +40,7 @@ pub(crate) type PeerStream = Box<TlsStream<BufReader<TcpStream>>>;
 
 pub(crate) struct Authenticator {
     identity: Handshake,
+    own_certificate: CertificateDer<'static>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -47,6 +49,7 @@ impl Authenticator {
     pub(crate) fn new(identity: Handshake, tls: &TlsConfigs) -> Self {
         Self {
             identity,
+            own_certificate: tls.own_certificate.clone(),
             connector: tls.outbound_peer.clone().into(),
             acceptor: tls.inbound_peer.clone().into(),
         }
@@ -62,7 +65,6 @@ impl Authenticator {
     }
 
     /// Connects to `peer` for `protocol`, outside the runtime. `timeout` applies to each operation.
-    /// The TLS handshake, which proves the peer's ID, precedes the stream's first read or write.
     pub(crate) fn connect_blocking(
         &self,
         peer: NodeId,
@@ -82,7 +84,12 @@ impl Authenticator {
         socket.read_exact(&mut [0; Handshake::BYTE_COUNT])?;
         let (config, name) = (self.connector.config().clone(), get_server_name(peer));
         let connection = ClientConnection::new_with_alpn(config, name, vec![protocol.into()]);
-        Ok(StreamOwned::new(connection.map_err(refuse_peer)?, socket))
+        let mut connection = connection.map_err(refuse_peer)?;
+        while connection.is_handshaking() {
+            connection.complete_io(&mut socket)?;
+        }
+        self.verify_peer(peer, &connection)?;
+        Ok(StreamOwned::new(connection, socket))
     }
 
     pub(super) async fn accept_peer(
@@ -105,6 +112,7 @@ impl Authenticator {
         }
         let mut stream = self.connector.connect(get_server_name(peer), socket).await?;
         stream.get_mut().1.set_buffer_limit(TLS_BUFFER_LIMIT);
+        self.verify_peer(peer, stream.get_ref().1)?;
         Ok(Box::new(stream.into()))
     }
 
@@ -113,15 +121,19 @@ impl Authenticator {
         let mut stream = self.acceptor.accept(socket).await?;
         let connection = stream.get_mut().1;
         connection.set_buffer_limit(TLS_BUFFER_LIMIT);
-        let certificate = connection.peer_certificates().and_then(<[_]>::first);
-        certificate
+        self.verify_peer(claimed_node, connection)?;
+        Ok((claimed_node, stream))
+    }
+
+    /// Checks that the certificate of a completed TLS handshake belongs to the node `peer` of this cluster.
+    fn verify_peer(&self, peer: NodeId, connection: &CommonState) -> io::Result<()> {
+        let certificate = (connection.peer_certificates().and_then(<[_]>::first))
             .ok_or(rustls::Error::NoCertificatesPresented)
             .and_then(ParsedCertificate::try_from)
-            .and_then(|certificate| {
-                verify_server_name(&certificate, &get_server_name(claimed_node))
-            })
             .map_err(refuse_peer)?;
-        Ok((claimed_node, stream))
+        verify_server_name(&certificate, &get_server_name(peer)).map_err(refuse_peer)?;
+        verify_same_cluster(self.identity.cluster_id, &self.own_certificate, &certificate)
+            .map_err(refuse_peer)
     }
 
     /// Returns the ID that the remote node claims, which is not verified yet.

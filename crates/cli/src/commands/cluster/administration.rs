@@ -173,8 +173,8 @@ pub fn run_remove(target: NodeArguments) -> Result<()> {
     let node = NodeId(target.node);
     let directory = find_cluster_directory(&target.connection);
     // Only the directory can tell a node that has never started from a mistyped ID.
-    let next_node = directory.as_ref().and_then(|directory| directory.get_next_node_id().ok());
-    let is_issued = next_node.is_some_and(|next_node| (1..next_node.0).contains(&node.0));
+    let issued_nodes = directory.as_ref().and_then(|directory| directory.list_issued_nodes().ok());
+    let is_issued = issued_nodes.is_some_and(|nodes| nodes.contains(&node));
     let request = match is_issued {
         true => ControlRequest::RemoveUnjoinedNode { node },
         false => ControlRequest::RemoveNode { node },
