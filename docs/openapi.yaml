@@ -511,17 +511,21 @@ paths:
       - { name: token, in: path, required: true, schema: { type: integer, format: int64 } }
     delete:
       operationId: revokeToken
-      summary: Revoke a token, without waiting for the other nodes
+      summary: Revoke a token, and wait up to 35 s until no shard accepts it
       responses:
         "200":
-          description: The revocation is committed.
+          description: No shard accepts the token.
           content:
             application/json:
               schema:
                 type: object
-                required: [id]
+                required: [id, unconfirmed_nodes]
                 properties:
                   id: { type: integer, format: int64 }
+                  unconfirmed_nodes:
+                    description: These may serve it their status and metrics until they reach the cluster.
+                    type: array
+                    items: { type: integer }
         default: { $ref: "#/components/responses/Error" }
 
 components:

@@ -1,9 +1,6 @@
-# test: fail
-# known issue: Security
-# trigger: A token is revoked over HTTP, or after a node was added, while nodes are cut off
-# effect: It works for 22 s or more after the revocation has succeeded.
-# avoid: Use `vatwork token revoke`, and stop the nodes that it lists.
-"""A client token changes state after `DELETE /v1/tokens/ID` has answered 200.
+# test: pass
+# test: pass --delay
+"""A client token must not change state after `DELETE /v1/tokens/ID` has answered 200.
 
 The nodes of the component's shard are cut off from the other four. With `--majority` the control group's three nodes are
 cut off instead. With `--delay` there is no partition, and each link has a delay of 50 ms. The control revokes with
@@ -41,8 +38,9 @@ def reproduce():
         print(result.stdout, result.stderr)
         has_warning = "may accept the token until" in result.stderr
     else:
-        response = cluster.send_http(control["leader"], f"/v1/tokens/{token['id']}", method="DELETE")
-        assert response[0] == 200, response
+        response = cluster.send_http(control["leader"], f"/v1/tokens/{token['id']}", method="DELETE", timeout_s=90)
+        has_warning = "--majority" in sys.argv and response[0] == 503 and "may accept it" in str(response)
+        assert response[0] == 200 or has_warning, response
         print("response:", response)
 
     revocation_time, accepted_count, last_start_s = time.monotonic(), 0, 0

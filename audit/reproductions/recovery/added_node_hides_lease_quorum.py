@@ -1,6 +1,6 @@
 # test: fail --revoke
 # known issue: Security
-# trigger: A token is revoked over HTTP, or after a node was added, while nodes are cut off
+# trigger: A token is revoked after a node was added, while nodes are cut off
 # effect: It works for 22 s or more after the revocation has succeeded.
 # avoid: Use `vatwork token revoke`, and stop the nodes that it lists.
 # test: fail

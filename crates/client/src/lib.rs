@@ -52,8 +52,8 @@ pub use followed_root::FollowedRoot;
 pub use operator::{
     ClusterSurvey, Cursor, Deployment, DeploymentIdentity, DeploymentOutcome, EncodedArguments,
     Operator, Placement, PoisonEvent, QueuePage, QueuedEvent, ROLLOUT_POLL_INTERVAL, Resumption,
-    SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments, StatePage, StateRecord, TokenSummary,
-    TraceRow, collect_pages,
+    RevocationStatus, SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments, StatePage,
+    StateRecord, TokenSummary, TraceRow, collect_pages,
 };
 pub use pending::Pending;
 pub use pool::SessionPool;

@@ -239,15 +239,18 @@ impl CallerTable {
     }
 
     pub fn authenticate(&self, headers: &HeaderMap) -> Result<Arc<Caller>, Status> {
-        let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let (_, token) = credentials
-            .and_then(|credentials| credentials.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .ok_or_else(|| {
-                Status::unauthenticated("expected header Authorization: Bearer TOKEN")
-            })?;
+        let token = parse_bearer_token(headers)?;
         self.0.get(&hash_token(token)).cloned().ok_or_else(describe_invalid_token)
     }
+}
+
+pub(crate) fn parse_bearer_token(headers: &HeaderMap) -> Result<&str, Status> {
+    let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    credentials
+        .and_then(|credentials| credentials.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .map(|(_, token)| token)
+        .ok_or_else(|| Status::unauthenticated("expected header Authorization: Bearer TOKEN"))
 }
 
 pub(crate) fn describe_invalid_token() -> Status {

@@ -33,6 +33,8 @@ pub struct Gateway(pub(crate) Arc<GatewayState>);
 
 pub(crate) struct GatewayState {
     pub node: NodeId,
+    /// The trusted authorities as PEM text, for connections to other nodes' client ports.
+    pub ca_certificate: String,
     pub backend: Arc<dyn Backend>,
     pub budgets: MemoryBudgets,
     pub tables: Mutex<Tables>,
@@ -58,7 +60,7 @@ pub(crate) struct Tables {
 }
 
 impl Gateway {
-    pub fn new(node: NodeId, backend: Arc<dyn Backend>) -> Self {
+    pub fn new(node: NodeId, backend: Arc<dyn Backend>, ca_certificate: String) -> Self {
         // A response addressed to this node's previous process must match no connection.
         let tables =
             Tables { last_connection_id: rand::random_range(0..1 << 62), ..Tables::default() };
@@ -66,6 +68,7 @@ impl Gateway {
         let tables = Mutex::new(tables);
         Self(Arc::new(GatewayState {
             node,
+            ca_certificate,
             backend,
             budgets,
             tables,
@@ -173,9 +176,7 @@ impl Gateway {
     pub(crate) fn check_caller(&self, caller: &Caller) -> Result<(), Status> {
         let map = self.0.tables.lock().map.clone().unwrap_or_default();
         caller.check_expiry()?;
-        map.is_valid_token(caller.principal.token)
-            .then_some(())
-            .ok_or_else(describe_invalid_token)
+        map.is_valid_token(caller.principal.token).then_some(()).ok_or_else(describe_invalid_token)
     }
 
     /// Returns the new connection's ID.

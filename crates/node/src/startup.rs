@@ -171,7 +171,8 @@ async fn start_node(
     let client_listener =
         bind_listener("client_listen_address", &config.client_listen_address).await?;
     let links = PeerLinks::start(authenticator, code_server, peer_listener, sender.clone());
-    let gateway = Gateway::new(node, Arc::new(sender.clone()));
+    let ca_certificate = vatwork_api::read_text_file(&config.ca_certificate_file)?;
+    let gateway = Gateway::new(node, Arc::new(sender.clone()), ca_certificate.clone());
     gateway.add_recovery_token(&load_recovery_token(config)?);
     let installation = Installation {
         version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -202,7 +203,6 @@ async fn start_node(
         markers,
         progress: Default::default(),
     };
-    let ca_certificate = vatwork_api::read_text_file(&config.ca_certificate_file)?;
     let dashboard =
         vatwork_dashboard::build_routes(config.client_address.to_string(), ca_certificate);
     let routes = build_monitoring_routes(sender.clone()).merge(dashboard);

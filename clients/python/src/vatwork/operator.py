@@ -98,6 +98,7 @@ class Operator:
         return list(self._api.request_json("GET", "tokens")["tokens"])
 
     def revoke_token(self, token_id: int) -> None:
+        """Returns once no shard accepts the token, which takes 35 s if a node is unreachable."""
         self._api.request_json("DELETE", f"tokens/{token_id:d}")
 
     def upload_module(self, wasm: bytes) -> str:

@@ -1,23 +1,24 @@
 //! `vatwork token`
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::PathBuf,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use serde_json::json;
 use vatwork_api::token::{REVOKED_TOKEN_MESSAGE, generate_token, hash_token};
-use vatwork_client::{Client, ClientConfig, Error, Operator, TokenSummary};
+use vatwork_client::{Client, ClientConfig, Error, Operator, RevocationStatus, TokenSummary};
 use vatwork_node::{NodeConfig, NodeSettings, load_recovery_token};
 use vatwork_types::{
-    TokenId,
+    NodeId, RolloutId, TokenId,
     cluster_map::{ClusterMap, ConsumerScope, Grant, ReleaseScope},
     control::ClientChoice,
-    recovery::{LEASE_WAIT_DURATION, LeaseQuorums},
+    recovery::LEASE_WAIT_DURATION,
     request::RequestError,
+    rollout::RolloutState,
 };
 
 use crate::{
@@ -28,7 +29,6 @@ use crate::{
 
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
 const PROPAGATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
-const LEASE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_POLL_COUNT: usize = 32;
 
 #[derive(clap::Subcommand)]
@@ -39,7 +39,7 @@ pub enum Command {
     Recover(RecoverArguments),
     /// List the valid tokens
     List(CommonArguments),
-    /// Revoke a token and end its open streams
+    /// Revoke a token, end its open streams and interrupt its rollouts
     Revoke {
         /// The ID that `token list` shows
         id: u64,
@@ -204,16 +204,19 @@ fn revoke_token(
     let config = connection.load_config()?;
     connection.run_with_config(&config, async |operator| {
         let revocation = async {
-            let record = operator.get_committed_cluster_map().await?.tokens.remove(&id);
-            let is_own_token =
-                record.is_some_and(|record| record.secret_hash == hash_token(&config.token));
+            let map = operator.get_committed_cluster_map().await?;
+            let is_own_token = map
+                .tokens
+                .get(&id)
+                .is_some_and(|record| record.secret_hash == hash_token(&config.token));
             match operator.revoke_token(id).await {
                 // The revocation ends the stream before its response.
-                Err(error) if is_own_token && confirms_revocation(&error) => Ok(true),
-                result => result.map(|()| is_own_token),
+                Err(error) if is_own_token && confirms_revocation(&error) => {}
+                result => result?,
             }
+            anyhow::Ok((is_own_token, map.active_rollouts))
         };
-        let is_own_token = connection.apply_timeout(revocation).await?;
+        let (is_own_token, rollouts) = connection.apply_timeout(revocation).await?;
         output.print_summary(&json!({"id": id}), format_args!("Revoked token {id}"))?;
         if is_own_token {
             eprintln!(
@@ -223,30 +226,40 @@ fn revoke_token(
         } else if let Ok(map) = connection.apply_timeout(operator.get_committed_cluster_map()).await
         {
             wait_for_revocation(operator, &map).await;
+            connection.apply_timeout(report_interrupted_rollouts(operator, id, rollouts)).await?;
         }
         Ok(())
     })
 }
 
-/// Returns once each node has `map`, or can no longer hold a lease from before it.
 async fn wait_for_revocation(operator: &Operator, map: &ClusterMap) {
-    let mut nodes = operator.wait_for_map_propagation(map, PROPAGATION_TIMEOUT).await;
-    if nodes.is_empty() {
-        return;
-    }
-    let can_renew_leases = LeaseQuorums::from_map(map).contains_quorum(&nodes);
-    eprintln!("Waiting {LEASE_WAIT_DURATION:?} for the leases of nodes {}", format_list(&nodes));
-    let deadline = Instant::now() + LEASE_WAIT_DURATION;
-    while !nodes.is_empty() && Instant::now() < deadline {
-        tokio::time::sleep(LEASE_POLL_INTERVAL).await;
-        nodes = &nodes & &operator.wait_for_map_propagation(map, LEASE_POLL_INTERVAL).await;
-    }
-    let effect =
-        if can_renew_leases { "the token" } else { "the token for their status and metrics" };
-    if !nodes.is_empty() {
-        let nodes = format_list(nodes);
+    let report_lease_wait = |nodes: &BTreeSet<NodeId>| {
+        eprintln!("Waiting {LEASE_WAIT_DURATION:?} for the leases of nodes {}", format_list(nodes));
+    };
+    let RevocationStatus { unconfirmed_nodes, is_enforced } =
+        operator.wait_for_revocation(map, report_lease_wait).await;
+    let effect = if is_enforced { "the token for their status and metrics" } else { "the token" };
+    if !unconfirmed_nodes.is_empty() {
+        let nodes = format_list(unconfirmed_nodes);
         eprintln!("warning: these nodes may accept {effect} until they reach the cluster: {nodes}");
     }
+}
+
+async fn report_interrupted_rollouts(
+    operator: &Operator,
+    token: TokenId,
+    rollouts: BTreeSet<RolloutId>,
+) -> Result<()> {
+    for id in rollouts {
+        let rollout = operator.get_rollout(id).await?;
+        if rollout.starter == Some(token) && rollout.state == RolloutState::Interrupted {
+            eprintln!(
+                "The token's rollout={id} is interrupted; run `vatwork rollout resume {id}` or \
+                 `vatwork rollout rollback {id}`"
+            );
+        }
+    }
+    Ok(())
 }
 
 fn create_token(

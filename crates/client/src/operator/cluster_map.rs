@@ -11,6 +11,7 @@ use vatwork_types::{
     NodeId, ShardId,
     cluster_map::ClusterMap,
     control::{ControlRequest, ControlResponse},
+    recovery::{LEASE_WAIT_DURATION, LeaseQuorums},
     status::NodeStatus,
 };
 
@@ -20,6 +21,16 @@ use crate::{Error, Result};
 /// How long [`Operator::get_cluster_map`] waits for the control group, and then for each node.
 const MAP_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_STATUS_COUNT: usize = 128;
+/// How long [`Operator::wait_for_revocation`] waits for the nodes before it waits for their leases.
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(5);
+const LEASE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct RevocationStatus {
+    /// These may accept the token until they reach the cluster.
+    pub unconfirmed_nodes: BTreeSet<NodeId>,
+    /// No shard accepts the token, so `unconfirmed_nodes` serve it only their status and metrics.
+    pub is_enforced: bool,
+}
 
 pub struct ClusterSurvey {
     /// The newest map that the nodes of `statuses` had.
@@ -95,6 +106,29 @@ impl Operator {
             .buffer_unordered(MAX_CONCURRENT_STATUS_COUNT)
             .filter_map(std::future::ready);
         lagging_nodes.collect().await
+    }
+
+    /// Returns once each node has `map`, which follows a revocation, or can no longer hold a lease from before it.
+    /// `report_lease_wait` gets the nodes whose leases it is about to wait for.
+    pub async fn wait_for_revocation(
+        &self,
+        map: &ClusterMap,
+        report_lease_wait: impl FnOnce(&BTreeSet<NodeId>),
+    ) -> RevocationStatus {
+        let mut nodes = self.wait_for_map_propagation(map, REVOCATION_TIMEOUT).await;
+        let can_renew_leases = LeaseQuorums::from_map(map).contains_quorum(&nodes);
+        if !nodes.is_empty() {
+            report_lease_wait(&nodes);
+        }
+        let deadline = Instant::now() + LEASE_WAIT_DURATION;
+        while !nodes.is_empty() && Instant::now() < deadline {
+            sleep(LEASE_POLL_INTERVAL).await;
+            nodes = &nodes & &self.wait_for_map_propagation(map, LEASE_POLL_INTERVAL).await;
+        }
+        RevocationStatus {
+            is_enforced: nodes.is_empty() || !can_renew_leases,
+            unconfirmed_nodes: nodes,
+        }
     }
 
     async fn fetch_statuses(

@@ -18,7 +18,7 @@ mod traces;
 use std::{sync::Arc, time::Duration};
 
 pub use cluster::TokenSummary;
-pub use cluster_map::ClusterSurvey;
+pub use cluster_map::{ClusterSurvey, RevocationStatus};
 pub use contents::{Cursor, PoisonEvent, QueuePage, QueuedEvent, StatePage, StateRecord};
 pub use deployment::{DeploymentIdentity, DeploymentOutcome};
 pub use inspection::collect_pages;

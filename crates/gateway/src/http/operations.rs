@@ -7,7 +7,7 @@ use axum::{
     Json, Router,
     body::Bytes,
     extract::FromRequestParts,
-    http::{StatusCode, request::Parts},
+    http::{HeaderMap, StatusCode, request::Parts},
     middleware::map_request,
     response::IntoResponse,
     routing::{delete, get, post},
@@ -16,16 +16,16 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::json;
 use vatwork_abi::services::{MoveArguments, SkipArguments};
 use vatwork_api::token::generate_token;
-use vatwork_client::{Error, Operator};
+use vatwork_client::{Client, ClientConfig, Error, Operator, RevocationStatus};
 use vatwork_types::{TokenId, TraceId, cluster_map::Grant, control::ClientChoice};
 
 use super::{
     ApiError,
     message::{ApiResult, Context, Head, refuse_parameters},
 };
-use crate::Gateway;
+use crate::{Gateway, authentication::parse_bearer_token};
 
-/// How long the answer about a token waits until this node's map has the change.
+/// How long the answer with a new token waits until this node's map has it.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn build_routes() -> Router<Gateway> {
@@ -177,11 +177,40 @@ async fn create_token(Head(context, ()): Head<()>, body: Bytes) -> ApiResult {
     Ok(Json(json!({"id": token.id, "label": label, "token": token.text})).into_response())
 }
 
-async fn revoke_token(Head(context, token): Head<u64>) -> ApiResult {
+/// Succeeds only once no shard accepts the token.
+async fn revoke_token(Head(context, token): Head<u64>, headers: HeaderMap) -> ApiResult {
     let operator = create_operator(&context).await?;
     operator.revoke_token(TokenId(token)).await?;
-    wait_for_own_map(&operator).await;
-    Ok(Json(json!({"id": token})).into_response())
+    let cause = match wait_for_revocation(&context.gateway, &operator, &headers).await {
+        Ok(RevocationStatus { unconfirmed_nodes, is_enforced: true }) => {
+            let body = json!({"id": token, "unconfirmed_nodes": unconfirmed_nodes});
+            return Ok(Json(body).into_response());
+        }
+        Ok(RevocationStatus { unconfirmed_nodes, .. }) => {
+            let nodes = Vec::from_iter(unconfirmed_nodes.into_iter().map(|node| node.0));
+            format!("nodes={nodes:?} may accept it until they reach the cluster")
+        }
+        Err(error) => format!("the other nodes could not be checked: {error}"),
+    };
+    let message =
+        format!("token={token} is revoked, but {cause}; repeat the request to check again");
+    Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+        .with_unknown_outcome(true))
+}
+
+/// Asks every node at its client address, with the caller's token from `headers`.
+async fn wait_for_revocation(
+    gateway: &Gateway,
+    local_operator: &Operator,
+    headers: &HeaderMap,
+) -> Result<RevocationStatus, Error> {
+    let map = local_operator.get_committed_cluster_map().await?;
+    let config = ClientConfig {
+        endpoints: map.nodes.values().map(|node| node.client_address.clone()).collect(),
+        token: parse_bearer_token(headers)?.to_owned(),
+        ca_certificate: gateway.0.ca_certificate.clone(),
+    };
+    Ok(Operator::new(&Client::connect(&config).await?).wait_for_revocation(&map, |_| {}).await)
 }
 
 /// The local client reaches no other node.

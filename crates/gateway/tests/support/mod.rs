@@ -64,7 +64,7 @@ pub async fn start_gateway(grant: Grant) -> TestGateway {
         failure_domain: String::new(),
     };
     let (sender, batches) = mpsc::unbounded_channel();
-    let gateway = Gateway::new(NODE, Arc::new(ChannelBackend(sender)));
+    let gateway = Gateway::new(NODE, Arc::new(ChannelBackend(sender)), String::new());
     gateway.set_cluster_map(Arc::new(ClusterMap {
         nodes: [(NODE, descriptor)].into(),
         shards: (0..3)

@@ -1,0 +1,14 @@
+# A token worked after its revocation over HTTP
+
+**Found by** a model acting as tester, on real processes.
+
+**Symptom.** With a shard's three nodes cut off, about 210 calls began after the 200 of `DELETE /v1/tokens/ID`, and committed over 22 s. With links of 50 ms, one did.
+
+**Cause.** The route waited only for its own node, because the gateway's local client reaches no other. Only the command waited for every node or its lease.
+
+**Fix.** Both use `Operator::wait_for_revocation`. The gateway connects to the nodes' client addresses with the caller's token, as the dashboard does. If the unconfirmed nodes can renew their leases,
+or the check fails, the answer is 503: a program would not read a warning.
+
+**Test.** `operations/token_works_after_http_revocation`, also with `--delay`. Both fail on 0.4.
+
+**Cost.** A connection to each node, and 35 s while one is down.
