@@ -42,6 +42,7 @@ open bugs.
 - [Costly requests of tokens that can change nothing](design/costly-requests.md)
 - [Dashboard and call latency](design/dashboard.md)
 - [One decision for several escrows](design/decisions.md)
+- [Decoding has its own budget](design/decoding-budget.md)
 - [Faults and membership changes on real machines](design/degraded-machines.md)
 - [The cost of a delivery, and a profile-guided build](design/delivery-cost.md)
 - [Quotas that fit the disk](design/disk-limits.md)
@@ -188,6 +189,7 @@ open bugs.
 - [The back-off of one second added up to minutes](bugs/accumulating-backoff.md)
 - [Advancing promise chains withheld a proof](bugs/advancing-chains-withhold-proof.md)
 - [Three encodings that were read as something else](bugs/ambiguous-encodings.md)
+- [One argument suspended a component through a marked method](bugs/argument-suspends-marked-method.md)
 - [Arguments suspended a component whose state needs over half of the memory](bugs/arguments-suspend-large-state.md)
 - [The audit's HTTP client reported its own lag as a hang of the cluster](bugs/audit-client-retry-collapse.md)
 - [No warning before the authority's certificate expired](bugs/authority-expiry.md)
@@ -422,6 +424,7 @@ open bugs.
 - [A redelivered spawn to a promise escaped its tree](bugs/redelivered-pipelined-spawn.md)
 - [A redelivered spawn escaped its tree](bugs/redelivered-spawn.md)
 - [A redelivered proof overtook redelivered payments](bugs/redelivery-order.md)
+- [A client ran `cancel_spawn` by redelivering it](bugs/redelivery-runs-cancel-spawn.md)
 - [A handler that was redelivered under release 0.2 vanished at its termination](bugs/redelivery-under-release-0-2.md)
 - [A reference from a repeated key vanished](bugs/reference-in-repeated-result.md)
 - [A mistyped `$ref` designated a later component](bugs/reference-to-absent-component.md)
@@ -437,6 +440,7 @@ open bugs.
 - [A retry loop on a relayed upgrade rejection never ended](bugs/relayed-upgrade-rejection.md)
 - [A manual session's release was ignored before the discard](bugs/release-before-discard.md)
 - [A release overtook a keyed call](bugs/release-overtakes-keyed-call.md)
+- [A release token chooses the code of other labels](bugs/release-token-shares-tag.md)
 - [A call runs after the refusal of a released target](bugs/released-target-leaves-gap.md)
 - [A saved call was refused because its node had been removed](bugs/removed-node-refuses-saved-call.md)
 - [A rename inside a defaulted struct changed an idle record](bugs/renamed-field-in-default.md)
@@ -447,6 +451,7 @@ open bugs.
 - [A repeated restore told the operator to discard a restored cluster](bugs/repeated-finished-restore.md)
 - [A repeated `replace-shards` timed out](bugs/repeated-replacement.md)
 - [A repeated restore clears a shard that is in use](bugs/repeated-restore-clears-shard.md)
+- [Repeating `rollout start` passed a halt](bugs/repeated-start-passes-halt.md)
 - [A repeated `upgrade` or `rollback` took effect twice](bugs/repeated-upgrade.md)
 - [A replaced shard denied a keyed call that had run](bugs/replaced-shard-denies-keyed-call.md)
 - [Tests that the new mechanisms of 0.4 replaced](bugs/replaced-tests-of-0.4.md)
@@ -454,6 +459,7 @@ open bugs.
 - [A sessionless keyed HTTP call ran again after `replace-shards`](bugs/replacement-loses-sessionless-keys.md)
 - [A dead letter of `replace-shards` could not reach its running recipient](bugs/replacement-refuses-live-recipient.md)
 - [Reproductions did not interrupt a restore](bugs/reproductions-ignored-sigint.md)
+- [A request that followed its token's revocation still ran](bugs/request-follows-revocation.md)
 - [A late resend ran again after its key had expired](bugs/resend-after-key-expiry.md)
 - [Reservations for outcomes deadlocked a client](bugs/reservation-deadlock.md)
 - [A restart made a fenced history serve again](bugs/restart-reverses-fence.md)
@@ -475,7 +481,9 @@ open bugs.
 - [The handler of an object that was revoked in its first delivery ran on the root](bugs/revoked-object-not-recorded.md)
 - [An audit record lost its token's label](bugs/revoked-token-label.md)
 - [A rollback of release 0.3 is undone by its repetition](bugs/rollback-of-release-0-3.md)
+- [No audit record had the token of a rollout's dry run](bugs/rollout-dry-run-not-audited.md)
 - [A rollout cannot select an old module by its file](bugs/rollout-from-old-module.md)
+- [A rollout outlived its token](bugs/rollout-outlives-token.md)
 - [`rollout rollback` undid too little, or too much](bugs/rollout-rollback.md)
 - [A soak passed without evidence](bugs/rollout-soak.md)
 - [A rollback misplaced a field between objects of the root's kind](bugs/root-kind-rollback.md)
@@ -511,6 +519,7 @@ open bugs.
 - [A stall renews every session](bugs/stall-renews-sessions.md)
 - [One stalled disk stopped upgrades, and status said healthy](bugs/stalled-disk.md)
 - [A stalled queue closed a healthy hub](bugs/stalled-queues-close-a-hub.md)
+- [A standby admitted its predecessor's later nodes](bugs/standby-admits-later-nodes.md)
 - [An outage of the control group expired a connected Rust session](bugs/starved-keep-alive.md)
 - [A stopped survivor's map supersedes its successor](bugs/stopped-survivor-map-prevails.md)
 - [A stopped survivor deletes the replica of its successor](bugs/stopped-survivor-returns.md)
@@ -532,6 +541,7 @@ open bugs.
 - [A timeout ran before a payment that was confirmed in time](bugs/timeout-before-payment.md)
 - [An audit record named no token, or the wrong one](bugs/token-of-delayed-request.md)
 - [One node that lacked a new token ended Python clients](bugs/token-unknown-to-one-node.md)
+- [A token worked after its revocation over HTTP](bugs/token-works-after-http-revocation.md)
 - [A new request can be taken for a resend](bugs/trace-hash-collision.md)
 - [A later result ran before a trapped message](bugs/trapped-proof-order.md)
 - [One default that read the time disabled the check of all defaults](bugs/trapping-defaults.md)
@@ -546,6 +556,7 @@ open bugs.
 - [An unrecorded survivor fences the recorded one](bugs/unrecorded-survivor-fences-recorded.md)
 - [A node that never started blocked each restart of a one-node cluster](bugs/unstarted-node.md)
 - [The remedy of a refused rollback did not compile](bugs/variant-rollback-remedy.md)
+- [Viewers read a rollout's arguments](bugs/viewer-reads-rollout-arguments.md)
 - [`vouch` of release 0.2 took effect but reported a failure](bugs/vouch-of-release-0.2.md)
 - [A vouch for a copied sole voter overwrote the majority](bugs/vouch-on-copied-sole-voter.md)
 - [`vouch` for an older disk lost commits](bugs/vouch-on-old-disk.md)

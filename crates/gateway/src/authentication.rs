@@ -173,11 +173,16 @@ fn is_recovery(request: &ControlRequest) -> bool {
     }
 }
 
-/// What a release token can request. The control group checks the scope of each rollout.
+/// What a release token can request. The control group checks the scope of each rollout, and only the gateway
+/// sends `RecordActions`.
 fn is_release(body: &RequestBody) -> bool {
     matches!(
         body,
-        RequestBody::Control(ControlRequest::PutModule { .. } | ControlRequest::Rollout(_))
+        RequestBody::Control(
+            ControlRequest::PutModule { .. }
+                | ControlRequest::Rollout(_)
+                | ControlRequest::RecordActions(_)
+        )
     )
 }
 

@@ -7,8 +7,9 @@ use tokio::{
     sync::{Notify, watch},
     time::timeout,
 };
-use vatwork_client::{Client, Error, Operator, Result};
+use vatwork_client::{Client, Error, Operator, Result, get_unix_time_us};
 use vatwork_types::{
+    control::{ActionBatch, ControlRequest},
     request::RequestError,
     rollout::{PreviewRequest, RolloutPreview, RolloutRequest, RolloutResponse},
 };
@@ -39,12 +40,25 @@ impl Gateway {
         request: PreviewRequest,
     ) -> Result<RolloutResponse> {
         let check = RolloutRequest::CheckPlan { plan: request.plan };
-        let plan = match Operator::new(client).send_rollout_request(check).await? {
+        let operator = Operator::new(client);
+        let plan = match operator.send_rollout_request(check).await? {
             RolloutResponse::Plan(plan) => *plan,
             response => return Err(Error::from_unexpected_response(response)),
         };
-        let Preview { mut result, polls } =
-            self.find_or_start_preview(PreviewRequest { plan, ..request })?;
+        let request = PreviewRequest { plan, ..request };
+        let running_preview = self.0.previews.0.lock().get(&request.key).cloned();
+        let Preview { mut result, polls } = match running_preview {
+            Some(preview) => preview,
+            None => {
+                // It runs the caller's module on real state, and shards record it as the driver's action.
+                let batch = ActionBatch::from_repeatable_action(
+                    describe_action(&request),
+                    get_unix_time_us(),
+                );
+                operator.send_control(ControlRequest::RecordActions(batch)).await?;
+                self.find_or_start_preview(request)?
+            }
+        };
         polls.notify_one();
         _ = timeout(POLL_DURATION, result.wait_for(Option::is_some)).await;
         let preview = result.borrow().clone().transpose()?;
@@ -85,4 +99,11 @@ impl Gateway {
         });
         Ok(preview)
     }
+}
+
+/// The text of the preview's audit record. A long selector can displace the module from the plan's description.
+fn describe_action(PreviewRequest { plan, is_shadow, .. }: &PreviewRequest) -> String {
+    let kind = if *is_shadow { "shadow" } else { "dry_run" };
+    let module = plan.module.map(|module| format!(" module={module}")).unwrap_or_default();
+    format!("{kind} rollout{module} description={:?}", plan.description)
 }

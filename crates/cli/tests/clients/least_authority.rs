@@ -72,6 +72,10 @@ fn release_token_releases_and_rolls_back_only_its_components() {
     client.post_json("components/own/call/get", json!({}), 403);
     client.post_json("rollouts", json!({"rollback_of": 1}), 403);
     client.post_json("tokens", json!({"label": "escalation", "grant": "operator"}), 403);
+    cluster.run(&format!("{start} --label tier=a --dry-run"));
+    let token_config = std::mem::replace(&mut cluster.config_path, operator_config.clone());
+    assert_contains(&cluster.run("audit"), "(pipeline) dry_run rollout module=");
+    cluster.config_path = token_config;
     cluster.run(&format!("{start} --label tier=a"));
     cluster.run("rollout rollback 2 --allow-removed-methods");
     cluster.config_path = operator_config;

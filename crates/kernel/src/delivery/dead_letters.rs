@@ -178,7 +178,7 @@ impl Kernel {
                 (message.sender, message.payer) = (parent.unwrap_or(requester), Payer::Sender);
                 message.set_token(token);
                 // The requester's token was not checked for this message's method.
-                if matches!(message.target, Identity::Admin(_)) {
+                if matches!(message.target, Identity::Admin(_) | Identity::Spawner) {
                     message.forward_count = 1;
                 }
                 self.send_message(message);

@@ -95,6 +95,10 @@ fn run_member(guest: &mut Guest, event: Event) -> GuestResult {
         Event::Message { method, arguments, .. } if method == "echo" => {
             return Ok(Completion::Return(arguments));
         }
+        Event::Message { method, arguments, .. } if method == "cancel" => {
+            let (spawner, key): (Slot, String) = from_value(&arguments);
+            send_message(guest, spawner.0, CANCEL_SPAWN, KeyArguments { key }, ReplyMode::OneWay)?;
+        }
         Event::Message { method, arguments, .. } if method == "call" => {
             let (target, method, reason): (Slot, String, String) = from_value(&arguments);
             send_message(
@@ -130,9 +134,10 @@ fn start_cluster(shard_count: u32, max_descendant_count: u64) -> (Client, Growth
         shard_count,
         KernelConfig { max_descendant_count, ..KernelConfig::default() },
     );
-    let module = client
-        .engine
-        .register_module(create_manifest(&["grow", "act", "call", "echo"], &[], 1), run_member);
+    let module = client.engine.register_module(
+        create_manifest(&["grow", "act", "call", "cancel", "echo"], &[], 1),
+        run_member,
+    );
     let spawner = import_capability(&mut client, Capability::Spawner);
     (client, Growth { spawner, module, child_count: 2, height: u64::MAX, activity: Activity::None })
 }
@@ -535,6 +540,29 @@ fn client_token_cannot_terminate_a_tree_directly_through_a_promise_or_by_redeliv
         ),
         "responses={responses:?}"
     );
+    client.audit_state();
+}
+
+#[test]
+fn redelivered_cancellation_of_a_spawn_is_refused() {
+    let (mut client, growth) = start_cluster(1, u64::MAX);
+    let growth = Growth { height: 0, ..growth };
+    let root = spawn_root(&mut client, growth);
+    client.call_method::<()>(root.root, "cancel", (growth.spawner, "key"));
+    client.run_until_idle();
+    let sequence = client.list_dead_letters(root.root)[0].sequence;
+    client.call_method::<()>(root.admin, REDELIVER_DEAD_LETTER, DeadLetterArguments { sequence });
+    client.run_until_idle();
+    let request = SpawnArguments {
+        key: Some("key".into()),
+        module: growth.module,
+        arguments: to_value(growth),
+        labels: Default::default(),
+        placement: Placement::Shard(1),
+    };
+    let response = client.run_command(create_call(growth.spawner, SPAWN, request));
+    assert!(matches!(response, Response::Settled(Ok(_))), "response={response:?}");
+    client.run_until_idle();
     client.audit_state();
 }
 
