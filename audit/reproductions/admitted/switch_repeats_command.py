@@ -1,9 +1,9 @@
 # test: fail requires=release-0.3
 # known issue: Lost data and wrong answers
-# trigger: A keyed call or an `upgrade` of release 0.3 is repeated under a later one, or `rollback` is repeated after
-#   127 refused upgrades
-# effect: It acts again. The repeated `rollback` reinstalls the defective module.
-# avoid: Check `vatwork history` before repeating a command.
+# trigger: A keyed call ran under release 0.3 in a session without a key, and is repeated in another session after the
+#   upgrade
+# effect: It [runs again](journal/bugs/repeated-upgrade-acts-again.md#left-open), as it did under 0.3.
+# avoid: Repeat it in the same session, or finish such calls before the upgrade.
 """A command that ran under release 0.3 is repeated after the restart with this one. It must not act again.
 
 By default it is a keyed call in a new session without a key. With `--upgrade` it is an `upgrade`.

@@ -5,7 +5,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use vatwork_abi::{
     Incarnation, ModuleHash, Value,
@@ -51,10 +51,12 @@ pub struct RollbackArguments {
     switch: SwitchOptions,
 }
 
+const DEFAULT_ARGUMENTS: &str = "{}";
+
 #[derive(clap::Args)]
 struct SwitchOptions {
     /// Arguments of the new version's start: JSON, @FILE, or - for standard input
-    #[arg(default_value = "{}")]
+    #[arg(default_value = DEFAULT_ARGUMENTS)]
     arguments: String,
     /// Run the checks and the new version's start on the real state, report, and change nothing
     #[arg(long)]
@@ -173,23 +175,44 @@ async fn perform_switch(
         ModuleChoice::History(None) => stored_key.starts_with(ROLLBACK_KEY_PREFIX),
         _ => stored_key.ends_with(&fingerprint) && !is_restart,
     };
+    let has_arguments = arguments != input::read_arguments(DEFAULT_ARGUMENTS)?;
     let session = operator.get_pool().get_session(component.shard).await?;
     let arguments = EncodedArguments(operator.resolve_references(&session, arguments).await?);
     let mut pinned_incarnation = expected_incarnation;
     loop {
         let details = operator.get_component(component).await?;
         let ComponentSummary { module, incarnation, .. } = details.summary;
-        let stored_key = details.find_start(incarnation).and_then(|record| record.key.as_deref());
-        if stored_key.is_some_and(is_end_state)
-            && pinned_incarnation.is_none_or(|expected| expected == incarnation - 1)
-        {
-            let report = RepetitionReport { component, is_repetition: true, module, incarnation };
+        let report = RepetitionReport { component, is_repetition: true, module, incarnation };
+        let start = details.find_start(incarnation);
+        let stored_key = start.and_then(|record| record.key.as_deref());
+        let may_be_repetition =
+            pinned_incarnation.is_none_or(|expected| expected == incarnation - 1);
+        if stored_key.is_some_and(is_end_state) && may_be_repetition {
             return Ok(SwitchOutcome::Repeated(report));
         }
         let module = match choice {
             ModuleChoice::Uploaded(module) => Some(module),
-            ModuleChoice::History(earlier) => find_earlier_module(details.history, earlier)?,
+            // Before release 0.5, failed attempts could evict the record.
+            ModuleChoice::History(None) if start.is_none() => bail!(
+                "the history no longer tells whether a rollback started incarnation={incarnation}; \
+                 pass --to, or upgrade to the module"
+            ),
+            ModuleChoice::History(earlier) => find_earlier_module(&details.history, earlier)?,
         };
+        // A program's upgrade has no key, nor has one of release 0.3. So only its module is known.
+        if stored_key.is_none()
+            && incarnation > 1
+            && module == Some(report.module)
+            && may_be_repetition
+            && !is_restart
+        {
+            ensure!(
+                !has_arguments,
+                "an upgrade with unknown arguments has already started this module as \
+                 incarnation={incarnation}; to start it once more, pass --expected-incarnation {incarnation}"
+            );
+            return Ok(SwitchOutcome::Repeated(report));
+        }
         // The request of an interrupted run may be queued or in transit. Only one of the two can
         // replace this incarnation.
         let expected = pinned_incarnation.unwrap_or(incarnation);
@@ -217,10 +240,10 @@ async fn perform_switch(
 
 /// `None` lets the kernel choose the previous module.
 fn find_earlier_module(
-    mut history: Vec<UpgradeRecord>,
+    history: &[UpgradeRecord],
     incarnation: Option<Incarnation>,
 ) -> Result<Option<ModuleHash>> {
-    history.retain(|record| record.failure.is_none());
+    let history = Vec::from_iter(history.iter().filter(|record| record.failure.is_none()));
     match (incarnation, &history[..]) {
         (Some(incarnation), _) => {
             let record = history.iter().find(|record| record.incarnation == incarnation);

@@ -21,6 +21,22 @@ fn get_incarnation(cluster: &TestCluster) -> u64 {
     cluster.run_json("list")[0]["incarnation"].as_u64().unwrap()
 }
 
+/// Like the command of release 0.3, a program stores no key.
+#[tokio::test(flavor = "multi_thread")]
+async fn upgrade_to_the_module_of_an_upgrade_without_a_key_is_a_repetition() {
+    let cluster = TestCluster::start(1);
+    let deployment = cluster.run_json("deploy counter counter_v1.wasm");
+    let component = deployment["component"].as_str().unwrap().parse().unwrap();
+    let module = cluster.run("upload counter_v2.wasm").parse().ok();
+    let operator = Operator::new(&cluster.connect().await);
+    operator.upgrade(component, module, &NoArguments {}, Default::default()).await.unwrap();
+    assert_eq!(cluster.run_json("upgrade counter counter_v2.wasm")["is_repetition"], true);
+    cluster.assert_failure(r#"upgrade counter counter_v2.wasm {"a":1}"#, "unknown arguments");
+    assert_eq!(get_incarnation(&cluster), 2);
+    cluster.run("upgrade counter counter_v2.wasm --expected-incarnation 2");
+    assert_eq!(get_incarnation(&cluster), 3);
+}
+
 #[test]
 fn repeated_upgrade_or_rollback_takes_effect_once() {
     let cluster = TestCluster::start(1);

@@ -1,5 +1,7 @@
 //! Each component's record of its spawn and its most recent upgrade attempts.
 
+use std::collections::BTreeMap;
+
 use vatwork_abi::{
     Incarnation, ModuleHash, Reason, Rejection,
     limits::MAX_IDENTIFIER_BYTES,
@@ -22,6 +24,21 @@ pub fn check_request_key(key: Option<&str>) -> Result<(), Rejection<Identity>> {
         .map_err(|message| Reason::InvalidArguments { message }.into())
 }
 
+fn is_cancellation(record: &UpgradeRecord) -> bool {
+    record.failure.as_ref().is_some_and(|failure| *failure == ServiceError::Cancelled.to_string())
+}
+
+/// The oldest record after the spawn's, of the most frequent kind: starts, cancellations or other failures. So a series
+/// of one kind evicts none of the others' latest records, which keep a repeated or delayed request from acting.
+fn select_evicted_index(history: &[UpgradeRecord]) -> usize {
+    let mut indexes_by_kind = BTreeMap::<_, Vec<_>>::new();
+    for (index, record) in history.iter().enumerate().skip(1) {
+        let kind = (record.failure.is_some(), is_cancellation(record));
+        indexes_by_kind.entry(kind).or_default().push(index);
+    }
+    indexes_by_kind.into_values().max_by_key(Vec::len).expect("the history is full")[0]
+}
+
 impl Kernel {
     pub(super) fn append_history(
         &mut self,
@@ -42,7 +59,7 @@ impl Kernel {
         self.track_upgrade(component, &record);
         let history = self.store.get_slot(HistoryKey(component)).get_or_insert_default();
         if history.len() == HISTORY_CAPACITY {
-            history.remove(1);
+            history.remove(select_evicted_index(history));
         }
         history.push(record);
     }
@@ -94,8 +111,7 @@ impl Kernel {
     }
 
     pub(super) fn is_upgrade_cancelled(&mut self, component: HolderId, key: &str) -> bool {
-        let failure = Some(ServiceError::Cancelled.to_string());
         let mut records = self.store.get(HistoryKey(component)).into_iter().flatten();
-        records.any(|record| record.key.as_deref() == Some(key) && record.failure == failure)
+        records.any(|record| record.key.as_deref() == Some(key) && is_cancellation(record))
     }
 }

@@ -305,3 +305,22 @@ fn large_module_takes_a_commit_for_each_chunk_and_survives_a_failover_after_any(
         assert_eq!(client.audit_state().table_row_counts["module_chunks"], 1 + 4);
     }
 }
+
+#[test]
+fn failed_upgrades_evict_neither_a_start_nor_a_cancellation_from_the_history() {
+    let mut client = Client::new(1);
+    let Spawned { root, admin } = client.spawn_service(1);
+    let upgrade = create_upgrade(client.service_module, ());
+    client.try_call(admin, UPGRADE, &upgrade).unwrap();
+    client.call_method::<()>(admin, CANCEL_UPGRADE, KeyArguments { key: "late".into() });
+    let incompatible = client.engine.register_module(create_manifest(&[], &[], 2), run_service);
+    for _ in 0..200 {
+        client.try_call(admin, UPGRADE, create_upgrade(incompatible, ())).unwrap_err();
+    }
+    let details = client.inspect_owner(root);
+    assert_eq!(details.history.len(), 128);
+    assert!(details.find_start(2).is_some());
+    let outcome =
+        client.try_call(admin, UPGRADE, UpgradeArguments { key: Some("late".into()), ..upgrade });
+    assert_eq!(get_service_error(outcome), ServiceError::Cancelled);
+}
