@@ -1,7 +1,6 @@
 //! A client's `Close`, which frees everything but the idempotency keys.
 
 use serde::{Deserialize, Serialize};
-use vatwork_types::session::SINGLE_USE_KEY_PREFIX;
 
 use super::claims::find_repeatable_key;
 use crate::{
@@ -26,9 +25,6 @@ pub struct ClosingSession {
 impl Kernel {
     /// An HTTP call without a key has a single-use key, which only a scan of all keys finds.
     pub(super) fn close_keeping_keys(&mut self, session: HolderId, is_http: bool) {
-        if self.get_session(session).key.starts_with(SINGLE_USE_KEY_PREFIX) {
-            return self.close_session(session);
-        }
         let row = ClosingSession {
             results: match is_http {
                 true => KeyRange::from_prefix::<ResultKey>(session),

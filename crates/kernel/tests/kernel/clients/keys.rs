@@ -223,15 +223,26 @@ fn closed_session_keeps_its_keys_and_nothing_else() {
 }
 
 #[test]
-fn closing_frees_the_keys_of_a_session_that_nobody_can_open_again() {
-    let mut client = Client::new(1);
-    let (_, component) = spawn_component(&mut client, 1);
-    let key = format!("{SINGLE_USE_KEY_PREFIX}random");
-    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), &key, 0);
-    let call = create_call(process.import_root(&mut client, component), "add", 1);
-    process.run_command(&mut client, Some("invoice"), call);
-    process.run_operation(&mut client, SessionOperation::Close);
-    assert_eq!(list_sessions(&mut client), []);
+fn closed_session_that_nobody_can_open_again_keeps_only_the_outcomes_of_repeatable_keys() {
+    for (key, is_kept) in
+        [("invoice".to_owned(), true), (format!("{SINGLE_USE_KEY_PREFIX}1"), false)]
+    {
+        let mut client = Client::new(1);
+        let (_, component) = spawn_component(&mut client, 1);
+        let session_key = format!("{SINGLE_USE_KEY_PREFIX}random");
+        let mut process = Process::open(&mut client, 1, create_principal(2, "a"), &session_key, 0);
+        let call = create_call(process.import_root(&mut client, component), "add", 1);
+        process.run_command(&mut client, Some(&key), call);
+        process.run_operation(&mut client, SessionOperation::Close);
+        assert_eq!(list_sessions(&mut client).len(), usize::from(is_kept));
+        process.options.reads_ended_keys = true;
+        let response =
+            process.run_operation(&mut client, SessionOperation::Fetch(CommandId::Key(key)));
+        assert_eq!(response == create_total(1), is_kept, "response={response:?}");
+        client.run_for(Duration::from_secs(21));
+        assert_eq!(list_sessions(&mut client), []);
+        client.audit_state();
+    }
 }
 
 /// A new leader continues from the stored service time, which is behind in an idle shard.
