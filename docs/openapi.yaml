@@ -553,6 +553,7 @@ components:
       description: >-
         The Unix time, in milliseconds, of the first request with this Idempotency-Key. A repeat
         whose key may have expired since then gets no_stored_result instead of running again.
+        Without this header, a key cannot be used for a new call for at least 25 hours.
       schema: { type: integer, format: int64, minimum: 1000000000000, maximum: 9999999999999 }
   requestBodies:
     Arguments:

@@ -79,6 +79,7 @@ open bugs.
 - [Reference counts, and how the kernel is checked](design/kernel-reference-counts.md)
 - [Kernel state: one write-back cache, and commits only on demand](design/kernel-storage.md)
 - [Idempotency keys at their target](design/keys-at-their-target.md)
+- [Keys in transit](design/keys-in-transit.md)
 - [Large arguments](design/large-payloads.md)
 - [Release tokens, expiry, and the audit of operators' calls](design/least-authority.md)
 - [The lifecycle workload](design/lifecycle-workload.md)
@@ -187,6 +188,7 @@ open bugs.
 - [Each abandoned HTTP call left a session](bugs/abandoned-calls-leak-sessions.md)
 - [Disconnected HTTP watches stayed pending](bugs/abandoned-http-watches.md)
 - [The back-off of one second added up to minutes](bugs/accumulating-backoff.md)
+- [An acknowledged keyed call was refused, and a waiting repeat ran again](bugs/acknowledged-key-is-refused.md)
 - [Advancing promise chains withheld a proof](bugs/advancing-chains-withhold-proof.md)
 - [Three encodings that were read as something else](bugs/ambiguous-encodings.md)
 - [One argument suspended a component through a marked method](bugs/argument-suspends-marked-method.md)
@@ -222,6 +224,7 @@ open bugs.
 - [An added collection hid a default that reads the time](bugs/clock-default-behind-syscall.md)
 - [A default that read the time changed on every read](bugs/clock-defaults.md)
 - [A closed pipe makes the next rollback do nothing](bugs/closed-pipe-repeats-rollback.md)
+- [A conflict named a closed session that had freed the outcome](bugs/closed-session-loses-keyed-outcome.md)
 - [Closing a session deleted its idempotency keys](bugs/closed-session-lost-keys.md)
 - [Closed HTTP sessions filled a client's session limit](bugs/closed-sessions-at-limit.md)
 - [Two joining nodes waited 120 s for each other's machine code](bugs/code-request-cycle.md)
@@ -293,12 +296,14 @@ open bugs.
 - [A forced survivor outside the placement sometimes did not serve](bugs/forced-leader-outside-placement.md)
 - [A shard that needed replacement was healthy at each election](bugs/forced-shard-healthy-at-election.md)
 - [Requests that waited under one key were answered 5 minutes late](bugs/forgotten-key-waiters.md)
+- [A former host deleted the keys of the name's next component](bugs/former-host-deletes-inherited-keys.md)
 - [A former shard blocked a stored repeat](bugs/former-shard-blocks-repeat.md)
 - [A pipelined call can run after an earlier one was refused](bugs/gaps-after-a-refusal.md)
 - [Growth after a rollback blocked a fix](bugs/growth-after-rollback.md)
 - [An HTTP call hung at the limit for pending commands](bugs/hang-at-reply-budget.md)
 - [A held result is overtaken by its sender's proof](bugs/held-result-order.md)
 - [An upgrade from a module of 0.1 changed values unseen](bugs/hidden-types.md)
+- [A delayed HTTP repeat ran although its target still had the key](bugs/http-repeat-outlasts-retention.md)
 - [Idle records changed their value in a third version](bugs/idle-records.md)
 - [An open did not get the retention that it requested](bugs/ignored-retention.md)
 - [A mistyped component ID broke all later backups](bugs/import-from-absent-shard.md)
@@ -371,6 +376,7 @@ open bugs.
 - [A keyed call got the outcome of a later use of its key](bugs/outcome-of-reused-key.md)
 - [Committed outcomes were dropped far above a client's quota](bugs/outcomes-above-the-quota.md)
 - [A client's outcomes filled one node's disk](bugs/outcomes-fill-small-disk.md)
+- [A moved predecessor's keyed outcomes were not found](bugs/outcomes-in-former-hosts.md)
 - [A closed HTTP session kept outcomes that nobody could fetch](bugs/outcomes-of-closed-sessions.md)
 - [A proof that a component passed to itself ran before a join of the same delivery](bugs/own-proof-before-join.md)
 - [`token revoke` failed after revoking its own token](bugs/own-token-revocation.md)
@@ -414,6 +420,7 @@ open bugs.
 - [Reopening a Python session fences a pending keyed call](bugs/python-reopen-fences-keyed-call.md)
 - [Python changes an empty `UserDict` dataclass](bugs/python-user-dict-dataclass.md)
 - [A queued proof overtook the result of a later watch](bugs/queued-proof-order.md)
+- [The quota's refusal denied that a keyed call had run](bugs/quota-denies-keyed-repeat.md)
 - [A raised retention lets a long-delayed repeat run again](bugs/raise-readmits-forgotten-key.md)
 - [A change of timing made 150 simulated seeds miss a required path](bugs/rare-shard-replacement.md)
 - [A delayed release, and a predecessor without a process ID](bugs/raw-grpc-races.md)
@@ -425,6 +432,7 @@ open bugs.
 - [A redelivered spawn escaped its tree](bugs/redelivered-spawn.md)
 - [A redelivered proof overtook redelivered payments](bugs/redelivery-order.md)
 - [A client ran `cancel_spawn` by redelivering it](bugs/redelivery-runs-cancel-spawn.md)
+- [Redelivery ran a refused repeat](bugs/redelivery-runs-keyed-repeat.md)
 - [A handler that was redelivered under release 0.2 vanished at its termination](bugs/redelivery-under-release-0-2.md)
 - [A reference from a repeated key vanished](bugs/reference-in-repeated-result.md)
 - [A mistyped `$ref` designated a later component](bugs/reference-to-absent-component.md)
@@ -452,6 +460,7 @@ open bugs.
 - [A repeated `replace-shards` timed out](bugs/repeated-replacement.md)
 - [A repeated restore clears a shard that is in use](bugs/repeated-restore-clears-shard.md)
 - [Repeating `rollout start` passed a halt](bugs/repeated-start-passes-halt.md)
+- [A repeated `rollback` or `upgrade` acted again](bugs/repeated-upgrade-acts-again.md)
 - [A repeated `upgrade` or `rollback` took effect twice](bugs/repeated-upgrade.md)
 - [A replaced shard denied a keyed call that had run](bugs/replaced-shard-denies-keyed-call.md)
 - [Tests that the new mechanisms of 0.4 replaced](bugs/replaced-tests-of-0.4.md)

@@ -42,7 +42,8 @@ A session counts its retention from the outcome, which the target does not learn
 
 The first design refused an unknown key if the request was older than the retention. That misses a repeat that is made in the retention's last minute and delayed for five: its age is five minutes.
 So a row stays for one more hour, and the shard records the latest retention that it has removed, its *horizon*. A request from before the horizon is refused. Rows are removed in service time,
-so an outage of the target's shard refuses nothing. A call that waits for a promise is exempt, because waiting for hours is then no fault.
+so an outage of the target's shard refuses nothing. A call that waits for a promise was exempt, because waiting for hours is then no fault.
+Since 0.5, the horizon applies only before the acknowledgement: see [keys in transit](keys-in-transit.md).
 
 ## Deployments
 

@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A repeat outlasts its session's retention, or waits for a promise until its key has expired
-# effect: The call runs again.
-# avoid: Send the time of the first attempt, and do not pipeline keyed calls.
+# test: pass
 """An HTTP repeat that was sent while its key was stored must not run the call again.
 
 The repeat is delayed for 7 s, as by a proxy, and the session has `idle_timeout_s=5` and stays in use. The target's shard

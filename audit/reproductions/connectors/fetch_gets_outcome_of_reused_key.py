@@ -12,6 +12,7 @@ import asyncio
 import itertools
 import signal
 import sys
+import time
 
 from support import IS_CONTROL, run_scenario, start_cluster
 from vatwork import Client
@@ -29,6 +30,11 @@ try:
 except vatwork.errors.VatworkError as error:
     print("unknown:" if error.is_outcome_unknown else "no effect:", repr(error))
 """
+
+
+def describe_first_attempt() -> dict[str, str]:
+    """Without this header, a request cannot reuse a key."""
+    return {"Vatwork-First-Attempt": str(time.time_ns() // 1_000_000)}
 
 
 async def wait_until_saved(cluster) -> None:
@@ -55,7 +61,8 @@ async def check_http_call(cluster, leader: int, gateway: int) -> list[str]:
     for _ in range(RETENTION_S + 2):
         await asyncio.sleep(1)
         await cluster.get_result(f"{root}/call/echo", {"value": 1}, node=leader)
-    assert (await cluster.send_request(f"{root}/call/trap", key=SECOND_KEY, node=leader))[0] == 422
+    options = {"key": SECOND_KEY, "node": leader, "headers": describe_first_attempt()}
+    assert (await cluster.send_request(f"{root}/call/trap", **options))[0] == 422
     cluster.block_directions([])
     status, body = await first_call
     print(status, body)
@@ -100,7 +107,8 @@ async def check_resend(cluster, leader: int, gateway: int) -> list[str]:
     for _ in range(RETENTION_S + 2):
         await asyncio.sleep(1)
         await cluster.get_result(f"{root}/call/echo", {"value": 1}, node=leader)
-    if await cluster.get_result(f"{root}/call/record", {"tag": "second"}, key=SECOND_KEY, node=leader) != 1:
+    options = {"key": SECOND_KEY, "node": leader, "headers": describe_first_attempt()}
+    if await cluster.get_result(f"{root}/call/record", {"tag": "second"}, **options) != 1:
         raise RuntimeError("missed trigger: the first call was not saved")
     cluster.block_directions([])
     status, body = await first_call

@@ -54,7 +54,8 @@ async def run_http_caller(cluster, history: list[Request], name: str, end_s: flo
         else:
             request = create_request(history, name)
             path, arguments = f"{root}/call/record", {"tag": request.tag}
-            status, body = await cluster.send_request(path, arguments, key=request.key, **options)
+            headers = {"Vatwork-First-Attempt": str(time.time_ns() // 1_000_000)}
+            status, body = await cluster.send_request(path, arguments, key=request.key, headers=headers, **options)
             request.end_s, request.index = time.monotonic(), body.get("result")
             if status != 200:
                 request.error, request.is_outcome_unknown = body["error"]["kind"], body["error"]["outcome_unknown"]

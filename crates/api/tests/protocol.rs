@@ -150,6 +150,7 @@ fn every_response_survives_encoding() {
         RequestError::NotFound { message: "b".into() },
         RequestError::Conflict { message: "c".into() },
         RequestError::PermissionDenied { message: "d".into() },
+        RequestError::UncheckedKey { message: "f".into() },
         RequestError::TokenRevoked { message: "e".into() },
         RequestError::ShardLost { message: "f".into() },
     ];

@@ -117,13 +117,18 @@ pub enum Query {
         components: Vec<ComponentId>,
         filter: ComponentFilter,
     },
-    /// The shard of the session through which the caller has sent `key`, outside any namespace, to `component` or to an
-    /// earlier component of its name. Nodes ask this for any token.
-    KeyShard {
+    /// Finds the session through which the caller has sent `key`, outside any namespace, to `component` or to an earlier
+    /// component of its name. Nodes ask this for any token.
+    KeyLookup {
         component: ComponentId,
+        key: Option<String>,
+    },
+    /// The component of the caller's sessionless `session`, if that stores `key`. Nodes ask this for any token.
+    KeyTarget {
+        session: SessionId,
         key: String,
     },
-    /// Whether the caller's sessionless session with `session_key` dates from release 0.3, so that `KeyShard` may lack
+    /// Whether the caller's sessionless session with `session_key` dates from release 0.3, so that `KeyLookup` may lack
     /// its keys. Nodes ask this for any token.
     HasUnclaimedKeys {
         session_key: String,
@@ -146,7 +151,10 @@ impl Query {
     pub fn is_key_lookup(&self) -> bool {
         matches!(
             self,
-            Self::KeyStatus { .. } | Self::KeyShard { .. } | Self::HasUnclaimedKeys { .. }
+            Self::KeyStatus { .. }
+                | Self::KeyLookup { .. }
+                | Self::KeyTarget { .. }
+                | Self::HasUnclaimedKeys { .. }
         )
     }
 
@@ -159,7 +167,7 @@ impl Query {
             | Self::DeadLetter { component, .. }
             | Self::DecidedPromises { component, .. }
             | Self::Watchers { component, .. }
-            | Self::KeyShard { component, .. }
+            | Self::KeyLookup { component, .. }
             | Self::State { component, .. }
             | Self::Queue { component, .. }
             | Self::UsedKeys { component, .. } => Some(*component),
@@ -170,6 +178,7 @@ impl Query {
             | Self::Trace { .. }
             | Self::Sessions { .. }
             | Self::KeyStatus { .. }
+            | Self::KeyTarget { .. }
             | Self::HasUnclaimedKeys { .. }
             | Self::IsAllocated { .. }
             | Self::ComponentSearch { .. }
@@ -227,7 +236,8 @@ pub enum Report {
     TargetStates(Vec<Lookup<TargetState>>),
     HomeSearch(ComponentPage),
     Summaries(Vec<Lookup<ComponentSummary>>),
-    KeyShard(Option<ShardId>),
+    KeyLookup(crate::keys::KeyLookup),
+    KeyTarget(Option<ComponentId>),
     HasUnclaimedKeys(bool),
     ModuleTag(Option<ModuleHash>),
     State(crate::contents::StatePage),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientId, ComponentId, SessionId};
+use crate::{ClientId, ComponentId, SessionId, ShardId};
 
 /// Of a client, a namespace and an idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,6 +26,18 @@ impl UsedKey {
     pub fn add_duration_s(&self, duration_s: u64) -> u64 {
         self.unix_time_us.saturating_add(duration_s * 1_000_000)
     }
+}
+
+/// What the host of a component knows about one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyLookup {
+    pub host: ShardId,
+    /// See [`KeyPage::scope`].
+    pub scope: ComponentId,
+    /// Whether the scope has a key of any client.
+    pub has_keys: bool,
+    /// The session that has sent the key to a component of the scope.
+    pub session: Option<SessionId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

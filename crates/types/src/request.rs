@@ -218,6 +218,9 @@ pub enum RequestError {
     /// Another shard must answer. During a move, two shards can name each other.
     #[error("the component has moved: repeat the request in shard={shard}")]
     Moved { shard: ShardId },
+    /// Like `Invalid`, for a message whose idempotency key only another shard could look up.
+    #[error("invalid request: {message}; an earlier call with its idempotency key may have run")]
+    UncheckedKey { message: String },
 }
 
 /// Ends the message of every key's `Conflict`. The Rust client of 0.3 recognizes one by this text.
@@ -268,6 +271,7 @@ impl RequestError {
             | Self::NoStoredResult
             | Self::SessionFenced { .. }
             | Self::TokenRevoked { .. }
+            | Self::UncheckedKey { .. }
             | Self::ShardLost { .. } => true,
             Self::Conflict { message } => message.ends_with(AMBIGUOUS_KEY_SUFFIX),
             Self::Overloaded { .. }

@@ -11,7 +11,7 @@ use vatwork_abi::{LocalName, Value};
 use crate::{ComponentId, ProcessId, TraceId};
 
 /// Starts a key that only deduplicates the resends of one request. Nobody repeats it later, so such
-/// a command keeps no idle session from expiring, and such a session keeps no key after `Close`.
+/// a command keeps no idle session from expiring, and nobody opens such a session again.
 pub const SINGLE_USE_KEY_PREFIX: &str = "\0";
 
 /// A shard remembers a key's expiry at least this long, whatever its session's idle timeout was.
@@ -40,9 +40,13 @@ pub fn is_key_namespace(session_key: &str) -> bool {
         && session_key != format_command_line_key(DEFAULT_COMMAND_LINE_SESSION)
 }
 
+/// The inverse of [`format_sessionless_key`].
+pub fn parse_sessionless_key(session_key: &str) -> Option<ComponentId> {
+    session_key.strip_prefix(SESSIONLESS_KEY_PREFIX)?.parse().ok()
+}
+
 pub fn is_sessionless_key(session_key: &str) -> bool {
-    (session_key.strip_prefix(SESSIONLESS_KEY_PREFIX))
-        .is_some_and(|text| text.parse::<ComponentId>().is_ok())
+    parse_sessionless_key(session_key).is_some()
 }
 
 /// How many sequence numbers a takeover skips. No process can hold that many unsaved commands.
@@ -104,9 +108,12 @@ pub struct RequestOptions {
     /// From the command's `Accepted`. A `Fetch` is refused as `NoStoredResult` if the key has expired
     /// and now has another command's result. 0 accepts any result.
     pub fingerprint: u64,
-    /// The Unix time at which a keyed message was submitted, the same in each attempt. Its target
-    /// refuses it if it may have forgotten the key since. 0 stands for the time of its admission.
+    /// The Unix time at which a keyed message was submitted, the same in each attempt. It is
+    /// refused if its target may have forgotten the key since. 0 stands for the time of its admission.
     pub submission_time_us: u64,
+    /// A keyed message may be a delayed copy of one of any age, so it cannot reuse a key that its target still has.
+    /// Only the gateway sets this.
+    pub has_unknown_age: bool,
     /// For a `TakeOver`, or a `KeepAlive` with a `process`: see [`OpenOptions::has_automatic_cleanup`].
     pub has_automatic_cleanup: bool,
     /// A message to a component is recorded in the audit log. Only the gateway sets this.

@@ -166,7 +166,9 @@ impl From<RequestError> for Kind {
             }
             RequestError::Moved { .. } => Self::OverloadedRetryAfterMs(MOVED_RETRY_DELAY_MS),
             RequestError::PredecessorRefused => Self::PredecessorRefused(Empty {}),
-            RequestError::Invalid { message } => Self::Invalid(message),
+            RequestError::Invalid { message } | RequestError::UncheckedKey { message } => {
+                Self::Invalid(message)
+            }
             RequestError::NotFound { message } => Self::NotFound(message),
             RequestError::Conflict { message } | RequestError::ShardLost { message } => {
                 Self::Conflict(message)
@@ -203,6 +205,7 @@ fn decode_refusal(kind: Kind, is_outcome_unknown: bool, overload: Overload) -> R
             RequestError::LoadShed { retry_after_ms, overload }
         }
         Kind::PredecessorRefused(_) => RequestError::PredecessorRefused,
+        Kind::Invalid(message) if is_outcome_unknown => RequestError::UncheckedKey { message },
         Kind::Invalid(message) => RequestError::Invalid { message },
         Kind::NotFound(message) => RequestError::NotFound { message },
         Kind::Conflict(message) if is_outcome_unknown => RequestError::ShardLost { message },

@@ -85,6 +85,7 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             needs_receipt: request.needs_receipt,
             is_target_cached: false,
             reads_ended_keys: false,
+            has_unknown_age: false,
             cancels_watch: false,
             request_age_us: 0,
             is_audited: false,

@@ -12,7 +12,7 @@ use vatwork_client::{
     ComponentId, Error, FollowedRoot, MoveArguments, NoArguments, Operator, ServiceError,
     SessionPool, ShardId,
 };
-use vatwork_types::NodeId;
+use vatwork_types::{NodeId, control::ControlRequest};
 
 use crate::{
     http::HttpClient,
@@ -364,6 +364,52 @@ fn http_keys_are_stored_in_the_host_and_outlast_a_new_deployment() {
         assert_eq!(fetch_result(client, &key), create_success(index));
     }
     assert_eq!(post_increment(&client, "key-4"), create_success(11));
+}
+
+/// `bind_name` gives the successor none of the keys.
+#[tokio::test(flavor = "multi_thread")]
+async fn outcomes_in_former_hosts_outlast_their_sessions_and_a_successor() {
+    let cluster = TestCluster::start_with(1, |options| options.shard_count = Some(3));
+    let (client, operator) =
+        (HttpClient::new(&cluster, 1), Operator::new(&cluster.connect().await));
+    let deploy = |name: &str| -> ComponentId {
+        let deployment = cluster.run_json(&format!("deploy {name} counter_v1.wasm --shard 1"));
+        deployment["component"].as_str().unwrap().parse().unwrap()
+    };
+    let mut component = deploy("counter");
+    for is_deployed in [false, true] {
+        let [served_key, rejected_key] =
+            ["served", "rejected"].map(|key| format!("{key}-{is_deployed}"));
+        move_component(&cluster, "counter", 2);
+        assert_eq!(post_increment(&client, &served_key), create_success(1));
+        move_component(&cluster, "counter", 3);
+        // A rotation and a restore end them too.
+        for session in cluster.run_json("session list").as_array().unwrap() {
+            if session["key"].as_str().unwrap() == format!("http {component}") {
+                cluster.run(&format!("session close {}", session["session"].as_str().unwrap()));
+            }
+        }
+        cluster.run("terminate counter");
+        let mut outcomes = vec![(&served_key, 200)];
+        if is_deployed {
+            assert_eq!(post_increment(&client, &rejected_key).0, 410);
+            outcomes.push((&rejected_key, 410));
+            cluster.redeploy("counter", "counter_v1.wasm --shard 1");
+        } else {
+            let request = ControlRequest::UnbindName { name: "counter".into(), component };
+            operator.send_control(request).await.unwrap();
+            component = deploy("standby");
+            operator.bind_name("counter", component).await.unwrap();
+        }
+        for (key, status) in outcomes {
+            assert_eq!(
+                post_increment(&client, key).1["error"]["kind"],
+                "key_of_predecessor",
+                "key={key}"
+            );
+            assert_eq!(fetch_result(&client, key).0, status, "key={key}");
+        }
+    }
 }
 
 /// `plan_route` gets a shard that stays available and one that fails, and returns the component's home and its successive

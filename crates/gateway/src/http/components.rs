@@ -6,7 +6,7 @@ use axum::{Json, http::StatusCode, response::IntoResponse};
 use serde_json::json;
 use vatwork_abi::{Outcome, Value};
 use vatwork_client::{Client, Error};
-use vatwork_types::{ShardId, request::RequestError, session::RequestOptions};
+use vatwork_types::{ComponentId, ShardId, request::RequestError, session::RequestOptions};
 
 use super::{
     keyed_sessions::KEY_RETENTION,
@@ -20,6 +20,10 @@ use crate::{http::ApiError, local_client::LocalClient};
 const REQUEST_OVERHEAD_BYTES: usize = 256;
 /// Of a caller's `Vatwork-First-Attempt`.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(600);
+/// A refused key stays a plain `conflict` if the shard of its first session has not answered within this time.
+const CONFLICT_LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
+
+type Submission = (SubmittedCommand, Result<Outcome, Error>);
 
 pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     Head(context, (name, method)): Head<(String, String)>,
@@ -51,7 +55,7 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
             invocation.check_key(&name, &target).await?;
             let error = match invocation.perform(&target, true).await {
                 Err(failure) if invocation.can_repeat_after(&failure.error) => failure.error,
-                result => return Ok(result?),
+                result => return invocation.check_conflict(&name, &target, result).await,
             };
             if error.is_outcome_unknown() {
                 unknown_outcome = Some((target.component, error.clone()));
@@ -68,7 +72,8 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
             return Err(error.clone().into());
         }
         invocation.check_key(&name, &target).await?;
-        ApiResult::Ok(Box::pin(invocation.perform(&target, false)).await?)
+        let result = Box::pin(invocation.perform(&target, false)).await;
+        invocation.check_conflict(&name, &target, result).await
     };
     let (command, outcome) = submission.await.map_err(|error| match unknown_outcome {
         Some(_) => error.with_unknown_outcome(true),
@@ -114,22 +119,43 @@ struct Invocation<'a> {
     times: RequestTimes,
 }
 
+/// A repeat of a request to a predecessor has the same bytes as a new request that reuses its
+/// key. Running it is wrong for the former, and the stored outcome is wrong for the latter.
+fn create_predecessor_error(name: &str, key: &str, predecessor: ComponentId) -> ApiError {
+    let message = format!(
+        "idempotency key={key:?} was used for component={predecessor}, which had name={name:?} \
+         before; GET results/{key} returns that outcome, and a new request needs a new key"
+    );
+    ApiError::new(StatusCode::CONFLICT, "key_of_predecessor", message).with_unknown_outcome(true)
+}
+
 impl Invocation<'_> {
-    /// A repeat of a request to a predecessor has the same bytes as a new request that reuses its
-    /// key. Running it is wrong for the former, and the stored outcome is wrong for the latter.
     async fn check_key(&self, name: &str, target: &Target) -> ApiResult<()> {
         let Some(key) = &self.key else { return Ok(()) };
-        let Some((predecessor, _)) =
-            target.keyed_sessions.find_predecessor(self.client, target.host, key).await?
-        else {
-            return Ok(());
-        };
-        let message = format!(
-            "idempotency key={key:?} was used for component={predecessor}, which had name={name:?} \
-             before; GET results/{key} returns that outcome, and a new request needs a new key"
-        );
-        Err(ApiError::new(StatusCode::CONFLICT, "key_of_predecessor", message)
-            .with_unknown_outcome(true))
+        match target.keyed_sessions.find_predecessor(self.client, target.host, key).await? {
+            Some(predecessor) => Err(create_predecessor_error(name, key, predecessor)),
+            None => Ok(()),
+        }
+    }
+
+    /// Passes `result` on, unless the host has refused a key that it has inherited with its result.
+    async fn check_conflict(
+        &self,
+        name: &str,
+        target: &Target,
+        result: Result<Submission, SubmissionFailure>,
+    ) -> ApiResult<Submission> {
+        if let Err(SubmissionFailure { error, .. }) | Ok((_, Err(error))) = &result
+            && matches!(error, Error::Refused(RequestError::Conflict { .. }))
+            && let Some(key) = &self.key
+            && let search = target.keyed_sessions.find_own_result(self.client, target.host, key)
+            && let Ok(Ok(Some(location))) =
+                Box::pin(tokio::time::timeout(CONFLICT_LOOKUP_TIMEOUT, search)).await
+            && location.component != target.component
+        {
+            return Err(create_predecessor_error(name, key, location.component));
+        }
+        Ok(result?)
     }
 
     /// Submits the command in the target's host, or in the shard that stores its key, and waits for its outcome. Fails
@@ -138,7 +164,7 @@ impl Invocation<'_> {
         &self,
         target: &Target,
         mut is_target_cached: bool,
-    ) -> Result<(SubmittedCommand, Result<Outcome, Error>), SubmissionFailure> {
+    ) -> Result<Submission, SubmissionFailure> {
         let mut shard = target.host;
         if let Some(key) = &self.key
             && target
@@ -193,6 +219,7 @@ impl Invocation<'_> {
             key_deadline: root.get_session().get_key_deadline(),
             request_age_us: self.times.get_age().as_micros() as u64,
             submission_time_us: self.get_submission_time_us(),
+            has_unknown_age: self.times.has_unknown_age(),
             ..RequestOptions::default()
         };
         let pending =

@@ -75,7 +75,9 @@ impl From<RequestError> for ApiError {
             }
             RequestError::UnknownSession { .. } => (StatusCode::NOT_FOUND, "unknown_session"),
             RequestError::NoStoredResult => (StatusCode::NOT_FOUND, "no_stored_result"),
-            RequestError::Invalid { .. } => (StatusCode::BAD_REQUEST, "invalid_request"),
+            RequestError::Invalid { .. } | RequestError::UncheckedKey { .. } => {
+                (StatusCode::BAD_REQUEST, "invalid_request")
+            }
             RequestError::NotFound { .. } => (StatusCode::NOT_FOUND, "not_found"),
             RequestError::PermissionDenied { .. } | RequestError::TokenRevoked { .. } => {
                 (StatusCode::FORBIDDEN, "permission_denied")

@@ -2,24 +2,22 @@
 //!
 //! A request uses the session in the component's host, so a component that has moved has several. The host knows which of
 //! them has each key, and refuses a repeat in another one as `Moved`. See `journal/design/following-moves.md`.
-//!
-//! Invariant: the session in the component's home is open while any other one is in use. So the home alone can tell
-//! that a component has no keys.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use vatwork_client::{
-    Cleanup, Client, Error, Operator, Reference, Result, Session, SessionOptions,
-};
+use vatwork_client::{Cleanup, Client, Operator, Reference, Result, Session, SessionOptions};
 use vatwork_types::{
     ComponentId, ShardId,
     inspect::{KeyStatus, Query, Report},
     session::{Capability, format_sessionless_key},
 };
 
-use super::predecessors::{Predecessors, query_key};
+use super::{
+    key_search::{ResultLocation, query_key, search_key},
+    predecessors::Predecessors,
+};
 
 /// How long a result is kept under its idempotency key.
 pub(super) const KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
@@ -27,33 +25,27 @@ pub(super) const KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 pub(super) struct KeyedSessions {
     component: ComponentId,
     predecessors: Predecessors,
-    home_root: OnceCell<Reference>,
-    other_roots: Mutex<HashMap<ShardId, Arc<OnceCell<Reference>>>>,
+    roots: Mutex<HashMap<ShardId, Arc<OnceCell<Reference>>>>,
     /// Whether the home's session can have keys of release 0.3, of which the host knows nothing.
     has_unclaimed_keys: OnceCell<bool>,
 }
 
 impl KeyedSessions {
     pub fn new(component: ComponentId, predecessors: Predecessors) -> Self {
-        let (home_root, other_roots, has_unclaimed_keys) = Default::default();
-        Self { component, predecessors, home_root, other_roots, has_unclaimed_keys }
+        let (roots, has_unclaimed_keys) = Default::default();
+        Self { component, predecessors, roots, has_unclaimed_keys }
     }
 
     /// The component's root in the session in `shard`.
     pub async fn get_root(&self, client: &Client, shard: ShardId) -> Result<Reference> {
-        let import_root = |shard| {
+        let import_root = || {
             Box::pin(async move {
                 let session = join_keyed_session(client, self.component, shard).await?;
                 session.import(Capability::Root(self.component)).await
             })
         };
-        let home_root =
-            self.home_root.get_or_try_init(|| import_root(self.component.shard)).await?;
-        if shard == self.component.shard {
-            return Ok(home_root.clone());
-        }
-        let cell = self.other_roots.lock().entry(shard).or_default().clone();
-        cell.get_or_try_init(|| import_root(shard)).await.cloned()
+        let cell = self.roots.lock().entry(shard).or_default().clone();
+        cell.get_or_try_init(import_root).await.cloned()
     }
 
     /// Whether the home must judge a request with `key` whose first attempt has this `age`, because `host` may not know
@@ -86,14 +78,31 @@ impl KeyedSessions {
         check.await
     }
 
-    /// The earlier component of the name to which this client has sent a request with `key`, and its session's shard.
+    /// The earlier component of the name to which this client has sent a request with `key`. It may miss one of which
+    /// the host has the key, and so refuses the request by itself.
     pub async fn find_predecessor(
         &self,
         client: &Client,
         host: ShardId,
         key: &str,
-    ) -> Result<Option<(ComponentId, ShardId)>> {
-        self.predecessors.find_key_holder(client, self.component, host, key).await
+    ) -> Result<Option<ComponentId>> {
+        let Some(earlier) =
+            self.predecessors.find_result(client, self.component, host, key).await?
+        else {
+            return Ok(None);
+        };
+        let location = self.find_own_result(client, host, key).await?.unwrap_or(earlier);
+        Ok(Some(location.component).filter(|component| *component != self.component))
+    }
+
+    /// The result of `key` that the component's own keys and sessions lead to.
+    pub async fn find_own_result(
+        &self,
+        client: &Client,
+        host: ShardId,
+        key: &str,
+    ) -> Result<Option<ResultLocation>> {
+        Ok(Box::pin(search_key(client, self.component, host, Some(key))).await?.location)
     }
 
     /// The session that stores the result of `key`, if any does.
@@ -103,33 +112,16 @@ impl KeyedSessions {
         host: ShardId,
         key: &str,
     ) -> Result<Session> {
-        let (component, shard) = match self.find_predecessor(client, host, key).await? {
-            Some(holder) => holder,
-            None => {
-                let shard = find_key_shard(client, self.component, host, key).await?;
-                (self.component, shard.unwrap_or(self.component.shard))
-            }
+        let location = match self.find_own_result(client, host, key).await? {
+            None => self.predecessors.find_result(client, self.component, host, key).await?,
+            location => location,
         };
+        let ResultLocation { component, shard } =
+            location.unwrap_or(ResultLocation { component: self.component, shard: host });
         match (component, shard) == (self.component, host) {
             true => Ok(self.get_root(client, host).await?.get_session().clone()),
             false => join_keyed_session(client, component, shard).await,
         }
-    }
-}
-
-/// The shard through which this client has sent `key` to `component` or to one of its predecessors.
-pub(super) async fn find_key_shard(
-    client: &Client,
-    component: ComponentId,
-    host: ShardId,
-    key: &str,
-) -> Result<Option<ShardId>> {
-    match Operator::new(client)
-        .inspect(host, Query::KeyShard { component, key: key.to_owned() })
-        .await?
-    {
-        Report::KeyShard(shard) => Ok(shard),
-        report => Err(Error::from_unexpected_response(report)),
     }
 }
 

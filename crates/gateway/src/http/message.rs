@@ -44,12 +44,12 @@ pub(super) struct RequestTimes {
     /// Precedes any pause of this process, or wait for an earlier request, during which it may have arrived.
     arrival_time: Instant,
     /// How much earlier the caller has made its first attempt, by [`FIRST_ATTEMPT_HEADER`].
-    earlier_age: Duration,
+    earlier_age: Option<Duration>,
 }
 
 impl RequestTimes {
     fn new(arrival_time: Instant, header: Option<&HeaderValue>) -> ApiResult<Self> {
-        let times = Self { arrival_time, earlier_age: Duration::ZERO };
+        let times = Self { arrival_time, earlier_age: None };
         let Some(header) = header else { return Ok(times) };
         // The upper bound, in 2286, refuses microseconds. The lower one, in 2001, refuses seconds.
         let time_ms = (header.to_str().ok().and_then(|text| text.parse::<u64>().ok()))
@@ -60,12 +60,17 @@ impl RequestTimes {
                 )
             })?;
         let age_us = times.get_submission_time_us().saturating_sub(time_ms * 1000);
-        Ok(Self { earlier_age: Duration::from_micros(age_us), ..times })
+        Ok(Self { earlier_age: Some(Duration::from_micros(age_us)), ..times })
     }
 
     /// The time since the first attempt.
     pub fn get_age(self) -> Duration {
-        self.earlier_age + self.arrival_time.elapsed()
+        self.earlier_age.unwrap_or_default() + self.arrival_time.elapsed()
+    }
+
+    /// Without [`FIRST_ATTEMPT_HEADER`], a proxy may have held the request for any time.
+    pub fn has_unknown_age(self) -> bool {
+        self.earlier_age.is_none()
     }
 
     /// The Unix time of the arrival.

@@ -4,6 +4,7 @@ mod body;
 mod components;
 mod error;
 mod key_deadlines;
+mod key_search;
 mod keyed_sessions;
 mod message;
 mod operations;
@@ -25,7 +26,7 @@ use axum::{
 pub(crate) use body::{check_encodings, discard_body, read_body};
 pub use error::ApiError;
 pub(crate) use key_deadlines::KeyDeadlines;
-pub(crate) use predecessors::{may_store_keys, query_key};
+pub(crate) use key_search::{may_store_keys, query_key};
 pub(crate) use targets::Targets;
 pub(crate) use unchecked_keys::{has_idempotency_key, mark_inconclusive_error};
 use vatwork_api::json::MAX_JSON_BYTES;

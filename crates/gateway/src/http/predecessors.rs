@@ -5,16 +5,10 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use vatwork_client::{Client, Error, Operator, Result};
-use vatwork_types::{
-    ComponentId, ShardId,
-    control::ControlRequest,
-    inspect::{KeyStatus, Query, Report},
-    request::RequestError,
-    session::format_sessionless_key,
-};
+use vatwork_client::{Client, Operator, Result};
+use vatwork_types::{ComponentId, ShardId, control::ControlRequest, inspect::KeyStatus};
 
-use super::keyed_sessions::find_key_shard;
+use super::key_search::{ResultLocation, look_up_key, query_key, search_key};
 
 const MAX_CONCURRENT_QUERY_COUNT: usize = 16;
 
@@ -32,50 +26,41 @@ impl Predecessors {
         Ok(Self { name: name.to_owned(), components: components.into() })
     }
 
-    /// The newest predecessor that stores `key`, and the shard of that session, unless `current` stores it too.
-    pub async fn find_key_holder(
+    /// The result of `key` that the newest predecessor leads to. Removes those that can lead to none which the keys of
+    /// `current`, in `host`, do not.
+    pub async fn find_result(
         &self,
         client: &Client,
         current: ComponentId,
         host: ShardId,
         key: &str,
-    ) -> Result<Option<(ComponentId, ShardId)>> {
+    ) -> Result<Option<ResultLocation>> {
         let components = self.components.lock().clone();
-        if components.is_empty() {
-            return Ok(None);
-        }
-        let key_shard = Box::pin(find_key_shard(client, current, host, key)).await?;
-        let query_component = |component: ComponentId| {
+        let search_component = |component: ComponentId| {
             Box::pin(async move {
-                let query_shard = |shard| {
-                    query_key(
-                        client,
-                        shard,
-                        format_sessionless_key(component),
-                        Some(key.to_owned()),
-                    )
-                };
-                let status = query_shard(component.shard).await?;
-                if let Some(shard) = key_shard.filter(|shard| *shard != component.shard)
-                    && status == KeyStatus::NotStored
-                    && query_shard(shard).await? == KeyStatus::Stored
-                {
-                    return Ok((component, shard, KeyStatus::Stored));
-                }
-                Result::Ok((component, component.shard, status))
+                Result::Ok((
+                    component,
+                    search_key(client, component, component.shard, Some(key)).await?,
+                ))
             })
         };
-        let mut statuses =
-            stream::iter(components).map(query_component).buffered(MAX_CONCURRENT_QUERY_COUNT);
-        while let Some((component, shard, status)) = statuses.try_next().await? {
-            if status == KeyStatus::Stored {
-                let (.., current_status) = query_component(current).await?;
-                return Ok((current_status != KeyStatus::Stored).then_some((component, shard)));
+        let mut searches =
+            stream::iter(components).map(search_component).buffered(MAX_CONCURRENT_QUERY_COUNT);
+        while let Some((component, search)) = searches.try_next().await? {
+            if search.location.is_some() {
+                return Ok(search.location);
             }
-            if status != KeyStatus::NotStored
-                && self.remove_component(component)
-                && status == KeyStatus::NoSession
+            if search.has_own_session {
+                continue;
+            }
+            // A deployment copies the keys, but `bind_name` does not.
+            if let Some(scope) = search.used_scope
+                && (Box::pin(look_up_key(client, current, host, None)).await?)
+                    .is_none_or(|lookup| lookup.scope != scope)
             {
+                continue;
+            }
+            if self.remove_component(component) && !search.has_any_session {
                 let request =
                     ControlRequest::RemovePredecessor { name: self.name.clone(), component };
                 let operator = Operator::new(client);
@@ -110,26 +95,4 @@ pub(super) async fn find_session_shard(
         }
     }
     Ok(current_shard)
-}
-
-/// `false` only if no client has keys for `component`.
-pub(crate) async fn may_store_keys(client: &Client, component: ComponentId) -> Result<bool> {
-    let status =
-        query_key(client, component.shard, format_sessionless_key(component), None).await?;
-    Ok(status != KeyStatus::NoSession)
-}
-
-pub(crate) async fn query_key(
-    client: &Client,
-    shard: ShardId,
-    session_key: String,
-    key: Option<String>,
-) -> Result<KeyStatus> {
-    match Operator::new(client).inspect(shard, Query::KeyStatus { session_key, key }).await {
-        Ok(Report::KeyStatus(status)) => Ok(status),
-        Ok(report) => Err(Error::from_unexpected_response(report)),
-        // A name can be bound to an ID whose shard does not exist.
-        Err(Error::Refused(RequestError::NotFound { .. })) => Ok(KeyStatus::NoSession),
-        Err(error) => Err(error),
-    }
 }

@@ -149,6 +149,7 @@ async fn submit_command(mut context: Context, session: SessionId, command: Comma
         // Nobody can have used a single-use key before.
         request_age_us: u64::from(reads_ended_keys) * times.get_age().as_micros() as u64,
         submission_time_us: times.get_submission_time_us(),
+        has_unknown_age: times.has_unknown_age(),
         reads_ended_keys,
         ..RequestOptions::default()
     };

@@ -68,6 +68,16 @@ impl Backlogs {
             .collect()
     }
 
+    pub fn list_session_flows(&self, peer: ShardId) -> Vec<Flow> {
+        (self
+            .destinations
+            .range((peer, Destination::Component(HolderId::KERNEL), HolderId::KERNEL)..))
+        .take_while(|key| key.0 == peer)
+        .filter(|key| key.2.is_session())
+        .map(|&(peer, destination, sender)| Flow { sender, peer, destination })
+        .collect()
+    }
+
     pub fn add_items(
         &mut self,
         flow: Flow,

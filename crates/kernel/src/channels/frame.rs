@@ -105,6 +105,7 @@ pub enum Item {
     StreamEvent(String, Box<StreamEvent>),
     RecordQuery(Box<crate::ordering::record_queries::RecordQuery>),
     RecordAnswer(Box<crate::ordering::record_queries::RecordAnswer>),
+    Keys(Box<crate::keys::KeySignal>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

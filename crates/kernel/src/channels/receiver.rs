@@ -152,6 +152,7 @@ impl Kernel {
                 self.receive_keyed_message(message, *claim);
             }
             Item::KeyRefusal(promise, refusal) => self.refuse_keyed_command(promise, refusal),
+            Item::Keys(signal) => self.receive_key_signal(peer, *signal),
             Item::Spawn(mut request, ancestry) => {
                 self.inline_service_arguments(&mut request);
                 self.begin_spawn(request, Some(*ancestry));

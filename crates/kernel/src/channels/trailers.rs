@@ -7,7 +7,10 @@
 use serde::{Deserialize, Serialize};
 use vatwork_types::ShardId;
 
-use super::{flows::Destination, frame::Item};
+use super::{
+    flows::{Destination, Flow},
+    frame::Item,
+};
 use crate::{Kernel, identity::PromiseId, storage::schema::TrailerKey};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,6 +29,16 @@ impl Kernel {
         item: Item,
     ) {
         let flows = self.channels.backlogs.list_destination_flows(peer, destination);
+        self.send_trailer(peer, flows, item);
+    }
+
+    /// Like [`Self::send_behind_flows`], behind every message of a session, whatever its destination.
+    pub(crate) fn send_behind_session_flows(&mut self, peer: ShardId, item: Item) {
+        let flows = self.channels.backlogs.list_session_flows(peer);
+        self.send_trailer(peer, flows, item);
+    }
+
+    fn send_trailer(&mut self, peer: ShardId, flows: Vec<Flow>, item: Item) {
         if flows.is_empty() {
             return self.append_item(peer, &item, None);
         }

@@ -106,6 +106,7 @@ impl Kernel {
             Item::CycleSearch(_)
             | Item::SenderAnswer(..)
             | Item::Round(_)
+            | Item::Keys(_)
             | Item::OneWayFailure(_)
             | Item::Chunk(_)
             | Item::ReleaseBody(_)

@@ -15,6 +15,7 @@ use super::one_way_results::COMMITTED_TARGET;
 use crate::{
     Kernel,
     identity::{HolderId, Identity, Message, Sender},
+    keys::is_repeat_cause,
     quota::{get_dead_letter_charge, payers::Payer},
     storage::{
         rows::{Component, Event, Lane, StoredDeadLetter},
@@ -122,6 +123,13 @@ impl Kernel {
     ) -> Result<(), ServiceError> {
         let own_id = self.get_component_id(component);
         let letter = self.store.get(DeadLetterKey(component, sequence));
+        if component == HolderId::KERNEL
+            && letter.is_some_and(|letter| is_repeat_cause(&letter.summary.cause))
+        {
+            let message = "the target has already received a message with the letter's idempotency \
+                           key: discard the dead letter, and use a new key for a new message";
+            return Err(ServiceError::StartFailed { message: message.to_owned() });
+        }
         let (is_recipient, parent) =
             match &letter.ok_or(ServiceError::UnknownDeadLetter { sequence })?.event {
                 Event::Message(message) if message.target == COMMITTED_TARGET => {

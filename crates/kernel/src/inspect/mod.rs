@@ -72,8 +72,11 @@ impl Kernel {
             Query::KeyStatus { session_key, key } => {
                 Report::KeyStatus(self.get_key_status(principal, &session_key, key))
             }
-            Query::KeyShard { component, key } => {
-                Report::KeyShard(self.find_key_shard(principal.client, component, &key))
+            Query::KeyLookup { component, key } => {
+                Report::KeyLookup(self.look_up_key(principal.client, component, key.as_deref()))
+            }
+            Query::KeyTarget { session, key } => {
+                Report::KeyTarget(self.find_key_target(principal, session, key))
             }
             Query::HasUnclaimedKeys { session_key } => {
                 Report::HasUnclaimedKeys(self.has_unclaimed_keys(principal, &session_key))

@@ -58,6 +58,7 @@ impl Kernel {
             TaskKind::Garbage => self.run_garbage_step(),
             TaskKind::HeldTimers => self.run_held_timer_step(task.owner),
             TaskKind::ImageExport => self.run_export_step(task.owner),
+            TaskKind::Keys => self.run_key_step(),
             TaskKind::Modules => self.run_module_step(),
             TaskKind::Moves => self.run_move_step(),
             TaskKind::Placement => self.run_placement_step(),

@@ -9,7 +9,7 @@ use vatwork_types::{
     request::RequestError,
 };
 
-use super::{ALARM_HOLDER, MAX_TRANSIT_TIME, StoredKey, get_retention};
+use super::{ALARM_HOLDER, EXPIRY_MARGIN, StoredKey, get_retention};
 use crate::{
     Kernel,
     storage::{
@@ -76,10 +76,11 @@ impl Kernel {
     }
 
     pub(crate) fn store_key_page(&mut self, page: KeyPage) {
+        self.cancel_key_deletion(page.scope);
         self.raise_key_horizon(page.horizon_us);
         for KeyRecord { hash, key, lifetime_us } in page.keys {
             let lifetime =
-                Duration::from_micros(lifetime_us).min(get_retention(&key) + MAX_TRANSIT_TIME);
+                Duration::from_micros(lifetime_us).min(get_retention(&key) + EXPIRY_MARGIN);
             let stored = self.store.get(UsedKeyKey(page.scope, hash));
             if stored.is_none_or(|stored| stored.key.unix_time_us < key.unix_time_us) {
                 self.store_key(page.scope, hash, key, lifetime);

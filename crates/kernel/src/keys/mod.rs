@@ -12,44 +12,72 @@
 //! successor opens a session in shard 2, which has no such result, and sends the payment again. The
 //! bank's shard finds the row of the first claim, and answers with an [`Item::KeyRefusal`] that names
 //! the first session. The second one frees its pending result, and reports a `Conflict`.
+//!
+//! The session has acknowledged a message that arrives from another shard, a promise or a move. So the target refuses
+//! it only as a repeat: [`expiry`] and [`quota`] apply their limits before the acknowledgement.
 
+pub mod expiry;
 mod inheritance;
+mod quota;
 mod spawn_keys;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vatwork_types::{
-    ClientId, ComponentId, SessionId,
+    ClientId, ComponentId, SessionId, ShardId,
     keys::{KeyHash, KeyRecord, UsedKey},
+    session::format_sessionless_key,
 };
 
 use crate::{
     Kernel,
     channels::frame::Item,
-    delivery::routing::create_failure,
+    delivery::{dead_letters::describe_reason, routing::create_failure},
     identity::{HolderId, Message},
+    scheduler::{Task, TaskKind, TaskState, WorkClass},
+    session::claims::compute_origin,
     storage::{
-        rows::{Alarm, AlarmHandle, adjust_count},
-        schema::{KeyCountKey, KeyHorizonKey, KeyScopeKey, UnsentClaimKey, UsedKeyKey},
+        KeyRange,
+        rows::{Alarm, AlarmHandle},
+        schema::{KeyHorizonKey, KeyScopeKey, UnsentClaimKey, UsedKeyKey},
     },
 };
 
 /// The least retention for other sessions. It starts when the message arrives, so it has to cover
 /// the time until the outcome too.
 const MIN_RETENTION: Duration = Duration::from_secs(24 * 3600);
-/// How long a row outlasts its retention, for repeats that are in transit then.
-const MAX_TRANSIT_TIME: Duration = Duration::from_secs(3600);
-/// What a key's row and its alarm count toward the client's quota in the target's shard.
-const KEY_BYTES: u64 = 128;
+/// How long a row outlasts its retention at least, for repeats that have yet to reach their session then.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(3600);
 /// Owns the alarms that remove the rows.
 pub const ALARM_HOLDER: HolderId = HolderId::KERNEL_SESSION;
+const KEY_TASK: Task = Task::for_shard(TaskKind::Keys, WorkClass::Foreground);
+/// Stored dead letters are recognized by this text, so it must never change.
+const REPEAT_CAUSE: &str =
+    "the target may have received an earlier message with its idempotency key";
+
+#[derive(Default)]
+pub struct Keys {
+    surveys: expiry::Surveys,
+    exceeded_quotas: quota::ExceededQuotas,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum KeySignal {
+    /// Requests a `ClaimPage` with the first rows of `unsent_claims` in this range.
+    ClaimQuery(expiry::SurveyId, KeyRange),
+    ClaimPage(expiry::ClaimPage),
+    /// Requests a `Quota`.
+    QuotaQuery(ClientId),
+    /// The quota in bytes, if the client's keys and sessions in the sender exceed it.
+    Quota(ClientId, Option<u64>),
+}
 
 /// What a keyed message carries to its target's shard.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct KeyClaim {
     pub hash: KeyHash,
-    /// The row to store. Its `unix_time_us` is that of the submission.
+    /// The row to store. Its `unix_time_us` is that of the submission, or 0 if its first attempt may have any age.
     pub key: UsedKey,
 }
 
@@ -68,6 +96,9 @@ pub enum KeyRefusal {
     TooOld,
     /// The client's keys and sessions in the target's shard exceed this many bytes.
     QuotaExceeded(u64),
+    /// A terminated component stores no row that could lead to a sessionless request's rejection. So the request must
+    /// use the session in the component's home, which is this shard.
+    Terminated(ShardId),
 }
 
 impl KeyRefusal {
@@ -78,9 +109,15 @@ impl KeyRefusal {
                  client_quota_bytes={quota_bytes}; a key stays there for at least 25 hours, so call \
                  without a key or raise the quota"
             ),
-            _ => "the target may have received an earlier message with its idempotency key".into(),
+            Self::Terminated(home) => format!("the request must be repeated in shard={home}"),
+            Self::Used { .. } | Self::TooOld => REPEAT_CAUSE.into(),
         }
     }
+}
+
+/// Whether `cause` is that of the dead letter of a message whose key its target had already received.
+pub fn is_repeat_cause(cause: &str) -> bool {
+    cause == describe_reason(&create_failure(REPEAT_CAUSE).reason)
 }
 
 fn get_retention(key: &UsedKey) -> Duration {
@@ -88,40 +125,57 @@ fn get_retention(key: &UsedKey) -> Duration {
 }
 
 impl Kernel {
-    /// Stores `claim` for a message that is sure to be queued for `component`, of this shard. A message
-    /// that `has_awaited_promise` may be old without any fault, so its age is not checked.
-    pub(crate) fn claim_key(
+    /// Says whether the key of `claim` has run on `component`, of this shard. It precedes every other refusal.
+    fn check_key(
         &mut self,
         component: ComponentId,
         KeyClaim { hash, key }: KeyClaim,
-        has_awaited_promise: bool,
     ) -> Result<(), KeyRefusal> {
-        let scope = self.get_key_scope(component);
-        match self.store.get(UsedKeyKey(scope, hash)).map(|stored| stored.key) {
+        let shard = key.session.shard;
+        match self.find_used_key(component, hash) {
             // A session that has lost its result in any other way than by expiry must not run it again.
             Some(stored)
                 if stored.origin != key.origin
                     || key.unix_time_us <= stored.add_duration_s(stored.retention_s.into()) =>
             {
-                return Err(KeyRefusal::Used { session: stored.session, origin: stored.origin });
+                Err(KeyRefusal::Used { session: stored.session, origin: stored.origin })
             }
-            None if !has_awaited_promise && key.unix_time_us < self.get_key_horizon_us() => {
-                return Err(KeyRefusal::TooOld);
-            }
-            _ => {}
-        }
-        // The keys of a terminated component no longer change, so its successor can copy them.
-        if self.store.get_live_incarnation(self.get_holder_id(component)).is_some() {
-            let key_count = self.store.get(KeyCountKey(key.client)).copied().unwrap_or(0);
-            if let Some(quota_bytes) =
-                self.find_exceeded_client_quota(key.client, KEY_BYTES * key_count)
+            None if shard != component.shard
+                && !self.accepts_keys(component)
+                && key.origin == compute_origin(shard, &format_sessionless_key(component)) =>
             {
-                return Err(KeyRefusal::QuotaExceeded(quota_bytes));
+                Err(KeyRefusal::Terminated(component.shard))
             }
-            let key = UsedKey { unix_time_us: self.now.unix_us, ..key };
-            self.store_key(scope, hash, key, get_retention(&key) + MAX_TRANSIT_TIME);
+            _ => Ok(()),
         }
-        Ok(())
+    }
+
+    /// Like [`Self::check_key`], for a message that is not acknowledged yet, and so may be refused for its age.
+    pub(crate) fn check_new_key(
+        &mut self,
+        component: ComponentId,
+        claim: KeyClaim,
+        submission_time_us: u64,
+    ) -> Result<(), KeyRefusal> {
+        self.check_key(component, claim)?;
+        let is_too_old = submission_time_us < self.get_key_horizon_us()
+            && self.find_used_key(component, claim.hash).is_none();
+        if is_too_old { Err(KeyRefusal::TooOld) } else { Ok(()) }
+    }
+
+    /// The keys of a terminated component no longer change, so its successor can copy them.
+    pub(crate) fn accepts_keys(&mut self, component: ComponentId) -> bool {
+        self.store.get_live_incarnation(self.get_holder_id(component)).is_some()
+    }
+
+    /// Stores `claim` for a message that is sure to be queued for `component`, of this shard.
+    pub(crate) fn claim_key(&mut self, component: ComponentId, KeyClaim { hash, key }: KeyClaim) {
+        if self.accepts_keys(component) {
+            let scope = self.get_key_scope(component);
+            let key = UsedKey { unix_time_us: self.now.unix_us, ..key };
+            self.store_key(scope, hash, key, get_retention(&key) + EXPIRY_MARGIN);
+            self.report_exceeded_key_quota(key.session.shard, key.client);
+        }
     }
 
     pub(crate) fn find_used_key(
@@ -138,11 +192,9 @@ impl Kernel {
         if let Some(stored) =
             self.find_used_key(component, hash).filter(|stored| stored.origin == key.origin)
         {
-            let (scope, key) = (
-                self.get_key_scope(component),
-                UsedKey { unix_time_us: self.now.unix_us, ..stored },
-            );
-            self.store_key(scope, hash, key, get_retention(&key) + MAX_TRANSIT_TIME);
+            let scope = self.get_key_scope(component);
+            let key = UsedKey { unix_time_us: self.now.unix_us, ..stored };
+            self.store_key(scope, hash, key, get_retention(&key) + EXPIRY_MARGIN);
         }
     }
 
@@ -152,7 +204,7 @@ impl Kernel {
 
     /// The bound limits the effect of a leader whose clock was ahead.
     fn get_key_horizon_us(&mut self) -> u64 {
-        let max_time_us = self.now.unix_us.saturating_sub(MAX_TRANSIT_TIME.as_micros() as u64);
+        let max_time_us = self.now.unix_us.saturating_sub(EXPIRY_MARGIN.as_micros() as u64);
         self.store.get(KeyHorizonKey(())).map_or(0, |time_us| max_time_us.min(*time_us))
     }
 
@@ -172,16 +224,24 @@ impl Kernel {
         }
     }
 
-    fn adjust_key_count(&mut self, client: ClientId, delta: i64) {
-        let slot = self.store.get_slot(KeyCountKey(client));
-        adjust_count(slot.get_or_insert_default(), delta);
-        slot.take_if(|count| *count == 0);
+    fn send_key_signal(&mut self, peer: ShardId, signal: KeySignal) {
+        self.send_item(peer, Item::Keys(Box::new(signal)));
     }
 
-    pub(crate) fn remove_used_key(&mut self, scope: ComponentId, hash: KeyHash) {
-        if let Some(StoredKey { key, .. }) = self.store.remove(UsedKeyKey(scope, hash)) {
-            self.adjust_key_count(key.client, -1);
-            self.raise_key_horizon(key.add_duration_s(get_retention(&key).as_secs()));
+    pub(crate) fn receive_key_signal(&mut self, peer: ShardId, signal: KeySignal) {
+        match signal {
+            KeySignal::ClaimQuery(survey, range) => self.answer_claim_query(peer, survey, range),
+            KeySignal::ClaimPage(page) => self.receive_claim_page(peer, page),
+            KeySignal::QuotaQuery(client) => self.send_key_quota(peer, client),
+            KeySignal::Quota(client, bytes) => self.receive_key_quota(peer, client, bytes),
+        }
+    }
+
+    pub(crate) fn run_key_step(&mut self) -> TaskState {
+        let query_time = self.query_exceeded_quotas();
+        match self.survey_local_claims() {
+            true => TaskState::Ready,
+            false => TaskState::from_deadline(query_time),
         }
     }
 
@@ -204,12 +264,12 @@ impl Kernel {
             self.renew_key(component, claim);
             return self.fulfill_barrier(&message);
         }
-        let has_awaited_promise = message.forward_count > 0;
-        let Err(refusal) = self.claim_key(component, claim, has_awaited_promise) else {
+        let Err(refusal) = self.check_key(component, claim) else {
+            self.claim_key(component, claim);
             return self.receive_message(message);
         };
         // The receipt of a one-way message to an unsettled promise has been answered already.
-        let needs_dead_letter = has_awaited_promise && message.is_one_way();
+        let needs_dead_letter = message.forward_count > 0 && message.is_one_way();
         let promise = message.reply.take().expect("a keyed message has a reply").promise;
         match promise.shard == self.shard {
             true => self.refuse_keyed_command(promise, refusal),

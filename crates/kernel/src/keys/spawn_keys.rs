@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use super::{ALARM_HOLDER, MAX_TRANSIT_TIME, MIN_RETENTION};
+use super::{ALARM_HOLDER, EXPIRY_MARGIN, MIN_RETENTION};
 use crate::{
     Kernel,
     identity::HolderId,
@@ -42,7 +42,7 @@ impl Kernel {
             Some(_) => Duration::from_secs(self.config.max_idle_timeout_s.into()),
             None => Duration::ZERO,
         };
-        let delay = retention.max(MIN_RETENTION) + MAX_TRANSIT_TIME;
+        let delay = retention.max(MIN_RETENTION) + EXPIRY_MARGIN;
         self.schedule_alarm(ALARM_HOLDER, delay, Alarm::RemoveSpawnKey(component, key));
     }
 

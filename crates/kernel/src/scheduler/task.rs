@@ -42,6 +42,8 @@ pub enum TaskKind {
     HeldTimers,
     /// Sends the rows of the owner to the shard that it moves to.
     ImageExport,
+    /// Surveys the claims of idempotency keys, and queries their exceeded quotas.
+    Keys,
     Modules,
     /// Advances the moves from this shard and into it, and sends released messages.
     Moves,

@@ -8,9 +8,13 @@ use std::time::Duration;
 use vatwork_abi::{Reason, Rejection, Value};
 use vatwork_types::{
     ClientId, ComponentId, SessionId, ShardId,
-    keys::{KeyHash, UsedKey},
+    inspect::KeyStatus,
+    keys::{KeyHash, KeyLookup, UsedKey},
     request::{Principal, RequestError, Response},
-    session::{CommandId, SINGLE_USE_KEY_PREFIX, is_key_namespace, is_sessionless_key},
+    session::{
+        CommandId, RequestOptions, SINGLE_USE_KEY_PREFIX, is_key_namespace, is_sessionless_key,
+        parse_sessionless_key,
+    },
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -18,7 +22,7 @@ use crate::{
     Kernel,
     delivery::routing::create_failure,
     identity::{HolderId, Identity, Message, PromiseId, ResolverRole, RetryChain},
-    keys::{KeyClaim, KeyRefusal},
+    keys::{KeyClaim, KeyRefusal, expiry::MAX_SUBMISSION_AGE},
     quota::payers::Payer,
     storage::{
         encode,
@@ -47,7 +51,7 @@ fn compute_key_hash(client: ClientId, namespace: Option<&str>, key: &str) -> Key
 }
 
 /// Stored rows depend on this formula too.
-fn compute_origin(shard: ShardId, session_key: &str) -> u64 {
+pub fn compute_origin(shard: ShardId, session_key: &str) -> u64 {
     xxh3_64(&encode(&(shard, session_key)))
 }
 
@@ -55,6 +59,7 @@ fn create_error(key: &str, refusal: KeyRefusal) -> RequestError {
     let session = match refusal {
         KeyRefusal::Used { session, .. } => session,
         KeyRefusal::TooOld => return RequestError::NoStoredResult,
+        KeyRefusal::Terminated(home) => return RequestError::Moved { shard: home },
         KeyRefusal::QuotaExceeded(_) => {
             return RequestError::Invalid { message: refusal.describe_cause() };
         }
@@ -66,20 +71,76 @@ fn create_error(key: &str, refusal: KeyRefusal) -> RequestError {
     RequestError::from_key_conflict(&advice, key)
 }
 
+/// The claim of a new message, which no lookup has refused so far.
+#[derive(Clone, Copy)]
+pub(super) struct NewClaim {
+    claim: KeyClaim,
+    /// The lookup has to wait for the message's arrival.
+    has_transit: bool,
+}
+
+/// Keeps the refusal of a command with `claim` from denying that an earlier call with its key has run.
+pub(super) fn qualify_refusal(claim: Option<NewClaim>, error: RequestError) -> RequestError {
+    match error {
+        RequestError::Invalid { message } if claim.is_some_and(|claim| claim.has_transit) => {
+            RequestError::UncheckedKey { message }
+        }
+        error => error,
+    }
+}
+
 impl Kernel {
-    /// Claims `key` for a new `message`, at once if its target is in this shard.
-    pub(super) fn claim_message_key(
+    /// Looks up `key` if the target of the new `message` is in this shard. Otherwise ensures that its target will still
+    /// have an earlier use of the key.
+    pub(super) fn check_message_key(
         &mut self,
         message: &Message,
         key: &str,
-        submission_time_us: u64,
+        options: RequestOptions,
+    ) -> Result<NewClaim, RequestError> {
+        let (session, now_us) = (message.sender.holder, self.now.unix_us);
+        let submission_time_us = match options.submission_time_us {
+            0 => now_us,
+            time_us => time_us.min(now_us),
+        };
+        let claim_time_us = if options.has_unknown_age { 0 } else { submission_time_us };
+        let (claim, has_transit) =
+            (self.create_claim(session, key, claim_time_us), self.has_transit(message));
+        let result = match message.target.get_component() {
+            Some(component) if !has_transit => {
+                self.check_new_key(component, claim, submission_time_us)
+            }
+            _ if has_transit
+                && Duration::from_micros(now_us - submission_time_us) > MAX_SUBMISSION_AGE =>
+            {
+                Err(KeyRefusal::TooOld)
+            }
+            _ => Ok(()),
+        };
+        result.map_err(|refusal| self.describe_refusal(session, key, refusal))?;
+        Ok(NewClaim { claim, has_transit })
+    }
+
+    /// Claims the key of `message`, at once if its target is in this shard. Nothing may refuse it afterwards.
+    pub(super) fn claim_message_key(
+        &mut self,
+        message: &Message,
+        new_claim @ NewClaim { claim, has_transit }: NewClaim,
     ) -> Result<(), RequestError> {
-        let claim = self.create_claim(message.sender.holder, key, submission_time_us);
-        if self.has_transit(message) {
+        let component = message.target.get_component();
+        let local_target =
+            component.filter(|component| !has_transit && self.accepts_keys(*component));
+        let host = component.map(|component| self.get_location(component));
+        if (has_transit || local_target.is_some())
+            && let Some(quota_bytes) = self.find_exceeded_key_quota(claim.key.client, host)
+        {
+            let message = KeyRefusal::QuotaExceeded(quota_bytes).describe_cause();
+            return Err(qualify_refusal(Some(new_claim), RequestError::Invalid { message }));
+        }
+        if has_transit {
             self.attach_claim(message, claim);
-        } else if let Some(component) = message.target.get_component() {
-            self.claim_key(component, claim, false)
-                .map_err(|refusal| self.describe_refusal(message.sender.holder, key, refusal))?;
+        } else if let Some(component) = local_target {
+            self.claim_key(component, claim);
         }
         Ok(())
     }
@@ -103,14 +164,32 @@ impl Kernel {
         }
     }
 
-    /// The shard of the session through which `client` has sent `key` to `component`, outside any namespace.
-    pub(crate) fn find_key_shard(
+    /// Answers [`Query::KeyLookup`](vatwork_types::inspect::Query::KeyLookup).
+    pub(crate) fn look_up_key(
         &mut self,
         client: ClientId,
         component: ComponentId,
-        key: &str,
-    ) -> Option<ShardId> {
-        Some(self.find_used_key(component, compute_key_hash(client, None, key))?.session.shard)
+        key: Option<&str>,
+    ) -> KeyLookup {
+        let hash = key.map(|key| compute_key_hash(client, None, key));
+        let session = hash.and_then(|hash| Some(self.find_used_key(component, hash)?.session));
+        let scope = self.get_key_scope(component);
+        let has_keys = session.is_some() || self.has_scope_keys(scope);
+        KeyLookup { host: self.shard, scope, has_keys, session }
+    }
+
+    /// Answers [`Query::KeyTarget`](vatwork_types::inspect::Query::KeyTarget).
+    pub(crate) fn find_key_target(
+        &mut self,
+        principal: Principal,
+        session: SessionId,
+        key: String,
+    ) -> Option<ComponentId> {
+        let session = self.find_session(session)?;
+        let session_key = self.store.get(SessionKey(session))?.key.clone();
+        parse_sessionless_key(&session_key).filter(|_| {
+            self.get_key_status(principal, &session_key, Some(key)) == KeyStatus::Stored
+        })
     }
 
     pub(crate) fn has_unclaimed_keys(&mut self, principal: Principal, session_key: &str) -> bool {
@@ -152,7 +231,8 @@ impl Kernel {
         self.store.get_mut(result_key).expect("it was just read").alarm = Some(alarm);
         let Some(callee) = callee.filter(|_| !is_joining) else { return };
         let root = Identity::from_root(callee);
-        let (sender, claim) = (self.get_sender(session), self.create_claim(session, &key, 0));
+        let (sender, claim) =
+            (self.get_sender(session), self.create_claim(session, &key, self.now.unix_us));
         let mut barrier =
             Box::new(Message::new(sender, root, String::new(), Value::null(), Default::default()));
         barrier.payer = Payer::Client(claim.key.client);
@@ -165,11 +245,7 @@ impl Kernel {
         self.send_message(barrier);
     }
 
-    fn create_claim(&mut self, holder: HolderId, key: &str, submission_time_us: u64) -> KeyClaim {
-        let unix_time_us = match submission_time_us {
-            0 => self.now.unix_us,
-            time_us => time_us.min(self.now.unix_us),
-        };
+    fn create_claim(&mut self, holder: HolderId, key: &str, unix_time_us: u64) -> KeyClaim {
         let (shard, session) = (self.shard, self.get_session_id(holder));
         let client = self.get_session_details(holder).client;
         let Session { key: session_key, idle_timeout_s, .. } = self.get_session(holder);

@@ -18,7 +18,10 @@ use vatwork_types::{
 
 use self::fingerprint::is_same_command;
 use super::{
-    RequestContext, claims::find_repeatable_key, create_invalid_error, gaps::ChainedMessage,
+    RequestContext,
+    claims::{find_repeatable_key, qualify_refusal},
+    create_invalid_error,
+    gaps::ChainedMessage,
     results::create_stale_target_error,
 };
 use crate::{
@@ -144,13 +147,17 @@ impl Kernel {
             message.payer = Payer::Client(principal.client);
             self.check_weak_imports(message)?;
         }
-        let action = self.apply_quotas(session, &id, chained, action)?;
+        let claim = (key.zip(action.get_message()))
+            .map(|(key, message)| self.check_message_key(message, key, options))
+            .transpose()?;
+        let action = (self.apply_quotas(session, &id, chained, action))
+            .map_err(|error| qualify_refusal(claim, error))?;
         let action = self.apply_admission(context, session, &id, action)?;
         if let (Some(message), Action::Refuse(_)) = (chained, &action) {
             self.record_gap(message);
         }
-        if let Some((key, message)) = key.zip(action.get_message()) {
-            self.claim_message_key(message, key, options.submission_time_us)?;
+        if let Some((claim, message)) = claim.zip(action.get_message()) {
+            self.claim_message_key(message, claim)?;
         }
         self.consume_command_id(session, &id);
         let row = self.get_session_mut(session);

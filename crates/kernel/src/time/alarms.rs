@@ -159,7 +159,7 @@ impl Kernel {
             Some(Alarm::ExpireResult(command)) => self.expire_result(holder, command),
             Some(Alarm::RemoveExpiredKey(key)) => self.check_expired_key(holder, key),
             Some(Alarm::RenewClaim(key)) => self.renew_claim(holder, key),
-            Some(Alarm::RemoveUsedKey(scope, hash)) => self.remove_used_key(scope, hash),
+            Some(Alarm::RemoveUsedKey(scope, hash)) => self.expire_used_key(scope, hash),
             Some(Alarm::RemoveSpawnKey(component, key)) => self.remove_spawn_key(component, key),
             Some(Alarm::ReviewExitRecord(component)) => self.review_exit_record(component),
             Some(Alarm::RemoveExpiredKeys(range)) => self.remove_expired_keys(holder, *range),

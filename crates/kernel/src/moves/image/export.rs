@@ -71,6 +71,9 @@ pub struct Export {
     pub(super) occurrence_row_count: u64,
     /// The first promise of `remaining` has none of its followers before this index.
     pub(super) subscriber_index: u64,
+    /// False if another component of the scope uses them in this shard: a successor, or a terminated predecessor, which
+    /// still answers repeats. They then expire by their alarms.
+    deletes_keys: bool,
 }
 
 impl Export {
@@ -140,6 +143,7 @@ impl Kernel {
             has_objects: false,
             occurrence_row_count: 0,
             subscriber_index: 0,
+            deletes_keys: key_scope == self.get_component_id(holder),
         };
         self.store.insert(ImageExportKey(holder), export);
         self.end_image_preparation(holder);
@@ -332,17 +336,21 @@ impl Kernel {
             Stage::Watchers => export.stage = Stage::Keys(None),
             Stage::Keys(_) | Stage::KeyDeletion => {
                 export.stage = Stage::KeyDeletion;
-                // A terminated predecessor of the component still answers repeats from an inherited scope.
-                if export.key_scope == self.get_component_id(component) {
-                    export.remaining = KeyRange::from_prefix::<UsedKeyKey>(export.key_scope);
-                }
+                export.remaining = KeyRange::from_prefix::<UsedKeyKey>(export.key_scope);
                 self.append_row(buffer, Row::End);
             }
         }
     }
 
+    /// Keys of `scope` are arriving for a later component of its name, which needs all of this shard's.
+    pub(crate) fn cancel_key_deletion(&mut self, scope: ComponentId) {
+        if let Some(export) = self.store.get_mut(ImageExportKey(self.get_holder_id(scope))) {
+            export.deletes_keys = false;
+        }
+    }
+
     fn delete_exported_keys(&mut self, component: HolderId, mut export: Export) -> TaskState {
-        while !export.remaining.is_empty() {
+        while export.deletes_keys && !export.remaining.is_empty() {
             self.delete_key_page(&mut export.remaining);
             if !self.has_step_budget() {
                 *self.store.get_slot(ImageExportKey(component)) = Some(export);

@@ -16,8 +16,8 @@ use super::{
     Key,
     rows::{DependentGroup, Promise},
     schema::{
-        AlarmKey, DeadLetterKey, EventKey, HeaderKey, HistoryKey, LaneKey, PromiseKey,
-        SettlementKey,
+        AlarmKey, DeadLetterKey, EventKey, HeaderKey, HistoryKey, ImageExportKey, LaneKey,
+        PromiseKey, SettlementKey,
     },
 };
 use crate::identity::PromiseId;
@@ -57,4 +57,6 @@ const CONVERSIONS: &[Conversion] = &[
     Conversion::from_rows(FormatVersion::V4, 170, ordering::delete_row),
     // Table 134 listed the shards that a forced one had compared its channels with.
     Conversion::from_rows(FormatVersion::V4, 134, ordering::delete_row),
+    // Appends `deletes_keys: false`, because a successor may already use the keys.
+    Conversion::from_values(FormatVersion::V5, ImageExportKey::TAG, |row| [row, &[0]].concat()),
 ];

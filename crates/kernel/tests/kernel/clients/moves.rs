@@ -224,10 +224,10 @@ fn new_sessionless_command_in_a_former_host_is_refused_until_that_has_joined_the
         client.broken_links.clear();
         client.run_for(Duration::from_secs(1));
         let response = process.run_command(&mut client, Some("second"), command);
-        assert!(
-            matches!(&response, Response::Settled(outcome) if outcome.is_err() == is_terminated),
-            "response={response:?}"
-        );
+        match is_terminated {
+            true => assert_eq!(response, create_moved_refusal(2)),
+            false => assert!(matches!(response, Response::Settled(Ok(_))), "response={response:?}"),
+        }
         client.run_until_idle_for(TREE_IDLE_TIME);
         client.audit_state();
     }

@@ -119,7 +119,12 @@ fn settle_large_calls(space: DiskSpace) -> (Client, Vec<Response>) {
     let fetch_result =
         |key| process.run_operation(&mut client, SessionOperation::Fetch(CommandId::Key(key)));
     let responses = keys.into_iter().map(fetch_result).collect();
-    assert_invalid(process.run_command(&mut client, Some("new"), call), "client_quota_bytes");
+    let response = process.run_command(&mut client, Some("new"), call);
+    assert!(
+        matches!(&response, Response::Refused(RequestError::UncheckedKey { message })
+            if message.contains("client_quota_bytes")),
+        "response={response:?}"
+    );
     client.run_until_idle();
     client.audit_state();
     (client, responses)

@@ -1,11 +1,13 @@
 //! A key runs at most once for each scope, client and namespace, whichever sessions send it.
 
-use std::{collections::BTreeSet, rc::Rc, time::Duration};
+mod former_hosts;
+mod model;
+mod transit;
 
-use rand::{Rng, SeedableRng, seq::IndexedRandom};
-use rand_chacha::ChaCha8Rng;
+use std::{rc::Rc, time::Duration};
+
 use vatwork_kernel::KernelConfig;
-use vatwork_types::keys::KeyInheritance;
+use vatwork_types::keys::{KeyInheritance, KeyPage};
 
 use super::*;
 
@@ -29,6 +31,24 @@ fn open_with_root(
 ) -> (Process, Slot) {
     let process = Process::open(client, shard, create_principal(2, "a"), session_key, 0);
     (process, process.import_root(client, component))
+}
+
+/// Like [`open_with_root`], with an idle timeout of 48 hours.
+fn open_long_session(
+    client: &mut Client,
+    shard: u32,
+    session_key: &str,
+    component: ComponentId,
+) -> (Process, Slot) {
+    let request = create_open_request(session_key, 48 * 3600, 0);
+    let request_id = client.send_request(shard, create_principal(2, "a"), request);
+    client.wait_for_response(request_id);
+    open_with_root(client, shard, session_key, component)
+}
+
+fn is_acknowledged(client: &Client, request_id: u64) -> bool {
+    let first_response = client.responses.get(&request_id).and_then(|all| all.first());
+    first_response.is_some_and(|response| !matches!(response, Response::Refused(_)))
 }
 
 fn add_with_key(
@@ -62,34 +82,52 @@ fn count_rows(client: &mut Client, shard: u32, tag: u8) -> usize {
     client.get_shard(shard).state.rows.borrow().range(vec![tag]..vec![tag + 1]).count()
 }
 
+fn terminate_service(client: &mut Client, service: &Spawned) {
+    client.call_method::<()>(service.admin, TERMINATE, TerminateArguments { reason: "".into() });
+}
+
 /// Terminates `predecessor`, and spawns its successor in `shard` as `vatwork deploy` does.
 fn deploy_successor(client: &mut Client, predecessor: &Spawned, shard: u32) -> Spawned {
     let component = client.identify_owner(predecessor.root);
-    client.call_method::<()>(
-        predecessor.admin,
-        TERMINATE,
-        TerminateArguments { reason: "".into() },
-    );
+    terminate_service(client, predecessor);
     spawn_successor(client, component, shard)
 }
 
-fn spawn_successor(client: &mut Client, component: ComponentId, shard: u32) -> Spawned {
-    let (spawn_key, mut after) = (format!("after {component}"), None);
+fn read_key_pages(client: &mut Client, component: ComponentId) -> Vec<KeyPage> {
+    let (mut pages, mut shard, mut after) = (Vec::new(), component.shard, None);
     loop {
         let query = ShardRequest::Inspect(Query::UsedKeys { component, after });
-        let Response::Report(report) = client.run_request(component.shard.0, query) else {
-            panic!("the query was refused");
+        let report = match client.run_request(shard.0, query) {
+            Response::Report(report) => *report,
+            Response::Refused(RequestError::Moved { shard: host }) => {
+                shard = host;
+                continue;
+            }
+            response => panic!("response={response:?}"),
         };
-        let Report::UsedKeys(page) = *report else { panic!("report={report:?}") };
+        let Report::UsedKeys(page) = report else { panic!("report={report:?}") };
         after = page.keys.last().map(|record| record.hash);
-        let inheritance = KeyInheritance { spawn_key: spawn_key.clone(), page };
-        let response = client.run_request(shard, ShardRequest::InheritKeys(inheritance.into()));
-        assert_eq!(response, Response::Done);
+        pages.push(page);
         if after.is_none() {
-            break;
+            return pages;
         }
     }
-    let module = client.service_module;
+}
+
+fn create_inheritance(predecessor: ComponentId, page: KeyPage) -> ShardRequest {
+    let spawn_key = format!("after {predecessor}");
+    ShardRequest::InheritKeys(KeyInheritance { spawn_key, page }.into())
+}
+
+fn spawn_successor(client: &mut Client, component: ComponentId, shard: u32) -> Spawned {
+    for page in read_key_pages(client, component) {
+        assert_eq!(client.run_request(shard, create_inheritance(component, page)), Response::Done);
+    }
+    spawn_after_inheritance(client, component, shard)
+}
+
+fn spawn_after_inheritance(client: &mut Client, predecessor: ComponentId, shard: u32) -> Spawned {
+    let (module, spawn_key) = (client.service_module, format!("after {predecessor}"));
     from_value(&client.try_spawn_with_key(shard, module, (), Some(spawn_key)).unwrap())
 }
 
@@ -210,6 +248,20 @@ fn repeat_that_is_delayed_until_its_key_is_removed_is_refused() {
     assert_eq!(add_with_key(&mut client, 2, &format_unnamed_key(4), component), create_total(2));
 }
 
+#[test]
+fn request_of_unknown_age_cannot_reuse_a_key_that_its_target_still_has() {
+    for shard in [1, 2] {
+        let mut client = Client::new(2);
+        let (_, component) = spawn_component(&mut client, 1);
+        assert_eq!(add_with_key(&mut client, shard, "desk", component), create_total(1));
+        advance_hours(&mut client, 1);
+        let (mut process, root) = open_with_root(&mut client, shard, "desk", component);
+        process.options.has_unknown_age = true;
+        assert_conflict(process.run_command(&mut client, KEY, create_call(root, "add", 1)));
+        assert_eq!(add_with_key(&mut client, shard, "desk", component), create_total(2));
+    }
+}
+
 /// Continues `shard` from `stale_state`, which its peers must have seen it leave.
 fn replace_shard(client: &mut Client, shard: u32, stale_state: Rc<ShardState>) {
     client.force_recovery(shard, stale_state);
@@ -269,65 +321,6 @@ fn successor_in_any_shard_has_every_key_of_its_predecessors() {
     assert_eq!([1, 2].map(|shard| count_rows(&mut client, shard, USED_KEYS_TAG)), [0, 0]);
 }
 
-/// Each namespace and key adds another bit to the total, so a second run shows as a carry. The sum over
-/// all deployments must have the bit of each key that was sent.
-#[test]
-fn key_runs_exactly_once_under_random_sessions_failovers_and_deployments() {
-    const KEY_COUNT: u64 = 10;
-    let namespaces = [None, Some("desk"), Some("other desk")];
-    for seed in 0..40 {
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut client = Client::new(3);
-        let mut service = client.spawn_service(random.random_range(1..=3));
-        let (mut total, mut session_count) = (0, 0);
-        // Two bits for each key keep a carry from reaching the next one.
-        let get_amount =
-            |namespace: usize, key: u64| 1_u64 << (2 * (namespace as u64 * KEY_COUNT + key));
-        let mut sent_amounts = BTreeSet::new();
-        for round in 0..4 {
-            let component = client.identify_owner(service.root);
-            let mut sessions = Vec::new();
-            for (namespace, shard) in
-                (0..namespaces.len()).flat_map(|index| (1..=3).map(move |shard| (index, shard)))
-            {
-                session_count += 1;
-                let key =
-                    namespaces[namespace].map_or(format_unnamed_key(session_count), str::to_owned);
-                sessions.push((namespace, open_with_root(&mut client, shard, &key, component)));
-            }
-            let mut submissions = Vec::new();
-            for _ in 0..40 {
-                let &(namespace, (mut process, root)) = sessions.choose(&mut random).unwrap();
-                let key = random.random_range(0..(4 + 2 * round));
-                let amount = get_amount(namespace, key);
-                let create_command = if key % 3 == 0 { create_send } else { create_call };
-                let command = create_command(root, "add", amount);
-                let operation = process.create_submission(Some(&key.to_string()), command);
-                process.send_operation(&mut client, operation.clone());
-                submissions.push((process, operation));
-                sent_amounts.insert(amount);
-                match random.random_range(0..10) {
-                    0 => client.restart_leader(random.random_range(1..=3)),
-                    1 => client.frames.clear(),
-                    2..5 => client.run_slice(random.random_range(1..=3)),
-                    _ => client.run_round(),
-                }
-            }
-            for (process, operation) in submissions {
-                let response = process.run_operation(&mut client, operation);
-                let has_run = matches!(response, Response::Settled(Ok(_)) | Response::Done);
-                assert!(has_run || is_key_conflict(&response), "seed={seed} response={response:?}");
-            }
-            client.run_for(Duration::from_millis(50));
-            total += client.call_method::<u64>(service.root, "add", 0);
-            assert_eq!(total, sent_amounts.iter().sum::<u64>(), "seed={seed} round={round}");
-            service = deploy_successor(&mut client, &service, random.random_range(1..=3));
-        }
-        client.run_until_idle();
-        client.audit_state();
-    }
-}
-
 #[test]
 fn keys_at_the_target_count_toward_their_clients_quota_until_they_expire() {
     for session_shard in [1, 2] {
@@ -338,7 +331,9 @@ fn keys_at_the_target_count_toward_their_clients_quota_until_they_expire() {
         let add_with_new_key = |client: &mut Client, index: u64| {
             let (mut process, root) = open_with_root(client, session_shard, "desk", component);
             let key = index.to_string();
-            let response = process.run_command(client, Some(&key), create_call(root, "add", 1));
+            let request_id = process.send_command(client, Some(&key), create_call(root, "add", 1));
+            let response = client.wait_for_response(request_id);
+            assert_eq!(is_acknowledged(client, request_id), response == create_total(index));
             client.advance_time(Duration::from_secs(30));
             client.run_until_idle();
             response
@@ -347,7 +342,12 @@ fn keys_at_the_target_count_toward_their_clients_quota_until_they_expire() {
         let (index, refusal) =
             responses.find(|(index, response)| *response != create_total(*index)).unwrap();
         assert!(index > 200, "index={index}");
-        assert_invalid(refusal, "idempotency keys and sessions in the target's shard exceed");
+        // Only the target's shard can tell that the key is new.
+        let Response::Refused(error) = refusal else { panic!("refusal={refusal:?}") };
+        let expected = "idempotency keys and sessions in the target's shard exceed";
+        assert!(error.to_string().contains(expected), "error={error}");
+        assert_eq!(error.is_outcome_unknown(), session_shard == 1);
+        assert!(index < 260, "index={index}");
         client.audit_state();
 
         let mut other = Process::open(&mut client, 2, create_principal(3, "b"), "desk", 0);
