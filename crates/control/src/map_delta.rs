@@ -8,7 +8,7 @@ use vatwork_types::{
     abi::ModuleHash,
     cluster_map::{ClusterMap, NodeDescriptor, ShardPlacement, TokenRecord},
     format::FormatVersion,
-    recovery::PendingRecovery,
+    recovery::{FormerLeaseGroup, PendingRecovery},
 };
 
 /// The new value of one element of the map. `None` and `false` mean that it is absent.
@@ -42,6 +42,7 @@ pub(crate) enum MapChange {
     ActiveRollout(RolloutId, bool),
     ModuleTag(String, Option<ModuleHash>),
     PrimaryDomain(Option<String>),
+    FormerLeaseGroups(Vec<FormerLeaseGroup>),
 }
 
 impl MapChange {
@@ -88,6 +89,7 @@ impl MapChange {
             }
             Self::ModuleTag(tag, module) => set_entry(&mut map.module_tags, tag, module),
             Self::PrimaryDomain(domain) => map.primary_domain = domain,
+            Self::FormerLeaseGroups(groups) => map.former_lease_groups = groups,
             Self::PendingRecovery(shard, recovery) => {
                 set_entry(&mut map.pending_recoveries, shard, recovery)
             }
@@ -164,6 +166,10 @@ impl MapDelta {
             .chain(
                 (next.primary_domain != base.primary_domain)
                     .then(|| MapChange::PrimaryDomain(next.primary_domain.clone())),
+            )
+            .chain(
+                (next.former_lease_groups != base.former_lease_groups)
+                    .then(|| MapChange::FormerLeaseGroups(next.former_lease_groups.clone())),
             )
             .collect();
         Self { base_version: base.version, changes }

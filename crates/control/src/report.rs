@@ -33,6 +33,8 @@ pub struct NodeReport {
     pub newest_version: Option<FormatVersion>,
     /// That of its verified staged binary, if it is later. The map never records it.
     pub staged_version: Option<FormatVersion>,
+    /// The version of the map on the disk of `node`. 0 if another node reports for it.
+    pub durable_map_version: u64,
 }
 
 impl NodeReport {
@@ -46,6 +48,7 @@ impl NodeReport {
             delivery_rates: BTreeMap::new(),
             newest_version: None,
             staged_version: None,
+            durable_map_version: 0,
         }
     }
 }

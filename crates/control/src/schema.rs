@@ -161,6 +161,7 @@ pub fn encode_element_suffix(change: &MapChange) -> Vec<u8> {
         MapChange::HistoryNumber(shard, _) => (11, shard.0.into()),
         MapChange::FencedShards(node, _) => (12, node.0.into()),
         MapChange::PendingRecovery(shard, _) => (13, shard.0.into()),
+        MapChange::FormerLeaseGroups(_) => (14, 0),
         MapChange::TokenExpiry(token, _) => (TOKEN_EXPIRY_KIND, token.0),
         MapChange::AutomaticPlacement(_) => (111, 0),
         MapChange::DrainingShard(shard, _) => (112, shard.0.into()),

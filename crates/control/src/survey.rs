@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use vatwork_types::{
     NodeId, ShardId,
     cluster_map::ClusterMap,
-    recovery::{LeaseQuorums, RecoveryPlan, ShardRecoveryPlan},
+    recovery::{RecoveryPlan, ShardRecoveryPlan},
 };
 
 /// The recovery of a control group without a quorum. No commit can record it, so each node stores it.
@@ -131,11 +131,10 @@ impl Survey {
         );
         let silent_nodes = &absent_nodes - lost_nodes;
         let shards = self.plan_shards(map, &(lost_nodes | &map.removed_nodes), &silent_nodes)?;
-        let quorums = LeaseQuorums::from_map(map);
         // A second removal cannot tell which lease quorums the nodes of the first one still use.
         let needs_every_node = shards.contains_key(&ShardId::CONTROL)
             || !map.pending_recoveries.is_empty()
-            || quorums.contains_quorum(&absent_nodes);
+            || map.can_renew_leases(&absent_nodes);
         let is_excused = |node: &NodeId| {
             let mut recoveries = map.pending_recoveries.values();
             recoveries.any(|recovery| recovery.excused_nodes.contains(node))
@@ -150,7 +149,7 @@ impl Survey {
             return Err(PlanError::SilentNode { node, reason });
         }
         Ok(RecoveryPlan {
-            has_lost_lease_quorum: quorums.contains_quorum(&unremoved_nodes),
+            has_lost_lease_quorum: map.can_renew_leases(&unremoved_nodes),
             unremoved_nodes,
             shards,
             silent_nodes,

@@ -7,7 +7,7 @@ use vatwork_abi::ModuleHash;
 
 use crate::{
     ClientId, NodeId, RolloutId, ShardId, TokenId, format::ClusterFormat,
-    recovery::PendingRecovery, request::RequestError,
+    recovery::{FormerLeaseGroup, PendingRecovery}, request::RequestError,
 };
 
 /// Added to the map's version by a forced recovery of the control group. It exceeds all other steps
@@ -65,6 +65,9 @@ pub struct ClusterMap {
     /// The failure domain whose nodes lead every group while they can.
     #[serde(default)]
     pub primary_domain: Option<String>,
+    /// Each stays until no node of this map can renew a lease by it.
+    #[serde(default)]
+    pub former_lease_groups: Vec<FormerLeaseGroup>,
 }
 
 /// Where components may run.

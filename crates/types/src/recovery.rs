@@ -44,8 +44,13 @@ impl LeaseQuorums {
     }
 
     pub fn contains_quorum(&self, nodes: &BTreeSet<NodeId>) -> bool {
-        let mut groups = self.control_groups.iter().chain([&self.sampled_nodes]);
-        groups.any(|members| 2 * members.intersection(nodes).count() > members.len())
+        self.iter_groups().any(|members| contains_majority(members, nodes))
+    }
+
+    /// Each set of which a majority grants a lease.
+    pub fn iter_groups(&self) -> impl Iterator<Item = &BTreeSet<NodeId>> {
+        let groups = self.control_groups.iter().chain([&self.sampled_nodes]);
+        groups.filter(|members| !members.is_empty())
     }
 
     pub fn iter_control_nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -54,6 +59,29 @@ impl LeaseQuorums {
 
     pub fn iter_sampled_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.sampled_nodes.iter().copied()
+    }
+}
+
+fn contains_majority(members: &BTreeSet<NodeId>, nodes: &BTreeSet<NodeId>) -> bool {
+    2 * members.intersection(nodes).count() > members.len()
+}
+
+/// A group of the [`LeaseQuorums`] of earlier maps. Nodes that have no later map renew their leases by it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerLeaseGroup {
+    pub members: BTreeSet<NodeId>,
+    /// The last map version that had this group.
+    pub last_version: u64,
+}
+
+impl ClusterMap {
+    /// Whether `nodes` could keep their leases without any other node of this map, whichever earlier
+    /// map they have. A removed node counts with them, because it may not know of its removal.
+    pub fn can_renew_leases(&self, nodes: &BTreeSet<NodeId>) -> bool {
+        let (quorums, grantors) = (LeaseQuorums::from_map(self), nodes | &self.removed_nodes);
+        let former_groups = self.former_lease_groups.iter().map(|group| &group.members);
+        let mut groups = quorums.iter_groups().chain(former_groups);
+        !nodes.is_empty() && groups.any(|members| contains_majority(members, &grantors))
     }
 }
 

@@ -11,7 +11,7 @@ use vatwork_types::{
     NodeId, ShardId,
     cluster_map::ClusterMap,
     control::{ControlRequest, ControlResponse},
-    recovery::{LEASE_WAIT_DURATION, LeaseQuorums},
+    recovery::LEASE_WAIT_DURATION,
     status::NodeStatus,
 };
 
@@ -116,7 +116,7 @@ impl Operator {
         report_lease_wait: impl FnOnce(&BTreeSet<NodeId>),
     ) -> RevocationStatus {
         let mut nodes = self.wait_for_map_propagation(map, REVOCATION_TIMEOUT).await;
-        let can_renew_leases = LeaseQuorums::from_map(map).contains_quorum(&nodes);
+        let can_renew_leases = map.can_renew_leases(&nodes);
         if !nodes.is_empty() {
             report_lease_wait(&nodes);
         }

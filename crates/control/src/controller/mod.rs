@@ -6,6 +6,7 @@ mod backup_time;
 mod cluster_version;
 mod component_placement;
 mod growth;
+mod lease_groups;
 mod module_tags;
 mod names;
 mod recovery;
@@ -90,6 +91,8 @@ pub struct Controller {
     uploads: registry::Uploads,
     /// A map version that enough nodes have confirmed, and when every lease from before it has expired.
     lease_wait: Option<(u64, MonotonicTime)>,
+    /// The latest `NodeReport::durable_map_version` of each node.
+    durable_map_versions: BTreeMap<NodeId, u64>,
 }
 
 /// The time, reply address and caller of the request being handled.
@@ -152,6 +155,7 @@ impl Controller {
             module_transfer_end: MonotonicTime::default(),
             uploads: registry::Uploads::default(),
             lease_wait: None,
+            durable_map_versions: BTreeMap::new(),
         }
     }
 
@@ -342,6 +346,7 @@ impl Controller {
             tracing::info!(%node, "node is up");
         }
         self.record_newest_version(node, report.newest_version);
+        self.durable_map_versions.insert(node, report.durable_map_version);
         self.health.reset_node(node);
         for &peer in &report.unreachable_peers {
             if self.map.nodes.contains_key(&peer) && !self.map.down_nodes.contains(&peer) {
@@ -409,6 +414,7 @@ impl LeaderStateMachine for Controller {
         self.add_shards_for_new_nodes();
         self.needs_planning = self.update_placements(now);
         self.raise_version();
+        self.remove_unusable_lease_groups();
         self.abandon_blocked_shards();
         self.answer_shard_waiters();
         self.is_map_dirty = true;
@@ -434,6 +440,7 @@ impl LeaderStateMachine for Controller {
         self.advance_uploads();
         let number = self.sealed_batch_number + 1;
         if mem::take(&mut self.is_map_dirty) && self.map != *self.sealed_map {
+            lease_groups::record_former_groups(&self.sealed_map, &mut self.map);
             let has_grown = self.sealed_map.nodes.len() == 1 && self.map.nodes.len() > 1;
             self.map.version += if has_grown { GROWTH_VERSION_STEP } else { 1 };
             schema::store_map_delta(

@@ -10,7 +10,7 @@ use vatwork_types::{
     request::{Principal, ReplyAddress, RequestError},
 };
 
-use super::{Controller, RequestContext};
+use super::{Controller, RequestContext, lease_groups::record_former_groups};
 use crate::{ControlPlan, MAX_SHARD_COUNT, Survey, schema::Table, token_history};
 
 /// The shard IDs that a forced control group skips, because lost commits may have allocated them.
@@ -59,6 +59,7 @@ impl Controller {
         pending_shards.into_iter().for_each(|shard| self.freeze_shard(shard, BTreeSet::new()));
         self.remove_lost_nodes(context, &plan.lost_nodes);
         self.list_survivor(ShardId::CONTROL, node);
+        record_former_groups(cached_map, &mut self.map);
         self.remove_all_tokens(context);
     }
 

@@ -242,6 +242,7 @@ impl Host {
             && memberships.is_empty()
             && delivery_rates.is_empty()
             && !map.down_nodes.contains(&node)
+            && map.former_lease_groups.is_empty()
         {
             return;
         }
@@ -254,6 +255,7 @@ impl Host {
             delivery_rates,
             newest_version: Some(newest_version),
             staged_version,
+            durable_map_version: self.map_cache.poll_durable_version(),
         };
         self.route_input(now, ShardId::CONTROL, LeaderInput::Report(Box::new(report)));
     }

@@ -71,6 +71,39 @@ fn cut_off_majority_acknowledges_nothing_after_the_recovery() {
     assert!(cluster.get_statuses()[&NodeId(4)].is_shutting_down);
 }
 
+/// The four nodes are a majority of the shard, but not of the control group, or of the eight or six nodes after the change.
+#[test]
+fn cut_off_lease_quorum_is_reported_after_a_node_is_added_or_removed() {
+    for is_added in [true, false] {
+        let (mut cluster, node) = (start_cluster(7), NodeId(1));
+        let (cut_off_nodes, spare_node) = (create_nodes([3, 5, 6, 7]), NodeId(7));
+        let request = ControlRequest::SetDraining { node: spare_node, is_draining: true };
+        cluster.execute_control(node, request).unwrap();
+        cluster.wait_until(|cluster| cluster.get_map().iter_node_shards(spare_node).count() == 0);
+        let mut counter = deploy_counter(&mut cluster, NodeId(5));
+        partition_nodes(&mut cluster, [3, 5, 6, 7]);
+        if is_added {
+            cluster.start_node(NodeId(8));
+            partition_nodes(&mut cluster, [3, 5, 6, 7]);
+        } else {
+            cluster.execute_control(node, ControlRequest::RemoveNode { node: spare_node }).unwrap();
+        }
+        cluster.run_for(Duration::from_secs(5));
+        assert_eq!(cluster.get_map().nodes.len(), if is_added { 8 } else { 6 });
+
+        let plan = cluster.preview_recovery(node, &cut_off_nodes).unwrap();
+        assert!(plan.has_lost_lease_quorum, "is_added={is_added}");
+        if is_added {
+            let result = cluster.preview_recovery(node, &create_nodes([3, 5, 6]));
+            assert_refused(result, "needs its confirmation");
+        }
+        cluster.run_for(LEASE_WAIT_DURATION);
+        counter.verify_increments(&mut cluster);
+        cluster.network.blocked_links.clear();
+        cluster.wait_until(|cluster| cluster.get_map().former_lease_groups.is_empty());
+    }
+}
+
 #[test]
 fn paused_or_stopped_lease_quorum_acknowledges_nothing_when_it_returns() {
     for is_paused in [true, false] {
