@@ -9,6 +9,12 @@
 //! Forcing also commits the replica's uncommitted entries, so equal cursors prove nothing by
 //! themselves. They do if each peer's segments came from epochs that the replica has seen commit.
 //!
+//! Lost commits can also have reached a shard through those of another forced one. For example, a payer in shard 1 pays
+//! through a relay in shard 2, and the payee in shard 3 gets the money. Shards 1 and 2 both lose that, so their channel
+//! agrees. No remaining row tells whether the relay's payment had such a cause. So each forced shard reports its
+//! *witnesses*, which have received segments from its lost commits. Invariant: a shard serves only if no other shard is a
+//! witness of any forced one. It may be a witness itself, because what it has received precedes what it has lost.
+//!
 //! Invariant: a shard asks for its replacement only once every other shard has answered its query. Each has then
 //! fenced the lost leaders and aborted its moves to the shard. So no export that follows the replacement's cut relies on
 //! modules and keys that were copied to the lost state. See `journal/design/lost-shards.md`.
@@ -49,6 +55,7 @@ pub enum Comparison {
     /// The answer of a [loader](crate::ShardLoader), which has no channel to compare and no move to abort.
     Loading {
         nonce: u64,
+        is_replacement: bool,
     },
 }
 
@@ -73,6 +80,8 @@ pub struct PeerView {
     fence: u32,
     /// The fence that the peer set in its own latest forced recovery, or 0.
     own_fence: u32,
+    /// The peer's witnesses, unless it is forced and still awaits an answer.
+    witnesses: Option<BTreeSet<ShardId>>,
 }
 
 #[derive(Default)]
@@ -83,6 +92,9 @@ pub struct ForcedRecovery {
     consistent_peers: BTreeSet<ShardId>,
     /// Also those that are in conflict, or loading.
     answered_peers: BTreeSet<ShardId>,
+    /// The peers that have received a segment from a lost commit.
+    witnesses: BTreeSet<ShardId>,
+    /// Why the shard cannot serve.
     conflict: Option<String>,
     /// The highest sequence number of this shard's epochs that a peer has seen or fenced off.
     known_epoch: u32,
@@ -108,10 +120,14 @@ impl ForcedRecovery {
     pub fn describe_conflict(&self) -> Option<String> {
         let conflict = self.conflict.as_ref()?;
         Some(format!(
-            "the forced replica lacks commits that another shard has seen ({conflict}); run \
-             `vatwork cluster replace-shards`, or restore a backup into a new cluster"
+            "the forced replica {conflict}; run `vatwork cluster replace-shards`, or restore a \
+             backup into a new cluster"
         ))
     }
+}
+
+fn describe_indirect_conflict(peer: ShardId) -> String {
+    format!("may lack commits whose effects another shard has seen through those of shard={peer}")
 }
 
 impl Kernel {
@@ -142,12 +158,26 @@ impl Kernel {
     /// The shards that have yet to agree or, after a conflict, to answer.
     fn list_awaited_peers(&self) -> Vec<ShardId> {
         let Some(recovery) = &self.forced_recovery else { return Vec::new() };
-        let finished_peers = match recovery.conflict {
-            Some(_) => &recovery.answered_peers,
-            None => &recovery.consistent_peers,
-        };
+        match recovery.conflict {
+            Some(_) => self.list_other_peers(recovery, &recovery.answered_peers),
+            None => self.list_other_peers(recovery, &recovery.consistent_peers),
+        }
+    }
+
+    fn list_other_peers(
+        &self,
+        recovery: &ForcedRecovery,
+        excluded_peers: &BTreeSet<ShardId>,
+    ) -> Vec<ShardId> {
         let shards = self.lifecycle.get_shards().union(&recovery.channel_peers).copied();
-        shards.filter(|peer| *peer != self.shard && !finished_peers.contains(peer)).collect()
+        shards.filter(|peer| *peer != self.shard && !excluded_peers.contains(peer)).collect()
+    }
+
+    /// `None` while a shard that may be one has yet to answer.
+    fn list_witnesses(&self) -> Option<BTreeSet<ShardId>> {
+        let Some(recovery) = &self.forced_recovery else { return Some(BTreeSet::new()) };
+        let silent_peers = self.list_other_peers(recovery, &recovery.answered_peers);
+        silent_peers.is_empty().then(|| recovery.witnesses.clone())
     }
 
     pub(crate) fn advance_forced_recovery(&mut self) {
@@ -203,23 +233,47 @@ impl Kernel {
                     channel: self.read_channel(peer),
                     fence: self.get_fence(peer),
                     own_fence: self.get_fence(self.shard),
+                    witnesses: self.list_witnesses(),
                 };
                 self.send_comparison(peer, Comparison::Answer { nonce, peer_view });
             }
-            Comparison::Answer { nonce, peer_view } => {
-                let conflict = self.find_conflict(peer, &peer_view);
-                if let Some(recovery) = self.record_answer(peer, nonce) {
-                    let PeerView { channel, fence, .. } = peer_view;
-                    recovery.known_epoch = recovery.known_epoch.max(channel.peer_epoch).max(fence);
-                    match conflict {
-                        Some(conflict) => recovery.conflict = Some(conflict),
-                        None => _ = recovery.consistent_peers.insert(peer),
-                    }
+            Comparison::Answer { nonce, peer_view } => self.receive_peer_view(peer, nonce, peer_view),
+            Comparison::Loading { nonce, is_replacement } => {
+                let has_stale_state = !self.is_unverified_replacement();
+                // The peer no longer knows its witnesses.
+                if let Some(recovery) = self.record_answer(peer, nonce)
+                    && is_replacement
+                    && has_stale_state
+                {
+                    recovery.conflict.get_or_insert_with(|| describe_indirect_conflict(peer));
                 }
             }
-            Comparison::Loading { nonce } => _ = self.record_answer(peer, nonce),
         }
         true
+    }
+
+    fn receive_peer_view(&mut self, peer: ShardId, nonce: u64, peer_view: PeerView) {
+        let (shard, has_stale_state) = (self.shard, !self.is_unverified_replacement());
+        let conflict = self.find_conflict(peer, &peer_view);
+        let PeerView { channel, fence, witnesses, .. } = peer_view;
+        let is_witness = self.read_channel(peer).outbox.end < channel.next_inbound_sequence
+            || self.is_lost_epoch(channel.peer_epoch);
+        let Some(recovery) = self.record_answer(peer, nonce) else { return };
+        recovery.known_epoch = recovery.known_epoch.max(channel.peer_epoch).max(fence);
+        recovery.witnesses.extend(is_witness.then_some(peer));
+        if let Some(conflict) = conflict {
+            recovery.conflict =
+                Some(format!("lacks commits that another shard has seen ({conflict})"));
+        } else if !has_stale_state {
+            recovery.consistent_peers.insert(peer);
+        } else if let Some(witnesses) = witnesses {
+            match witnesses.into_iter().all(|witness| witness == shard) {
+                true => _ = recovery.consistent_peers.insert(peer),
+                false => {
+                    recovery.conflict.get_or_insert_with(|| describe_indirect_conflict(peer));
+                }
+            }
+        }
     }
 
     /// Returns the forced recovery, if `nonce` is that of its query.
@@ -242,9 +296,7 @@ impl Kernel {
         if self.is_unverified_replacement() {
             return None;
         }
-        let stored_epoch = self.store.get_header().epoch as u32;
-        let confirmed_epoch = self.store.get(ConfirmedEpochKey(())).copied();
-        if confirmed_epoch.unwrap_or(stored_epoch) < channel.peer_epoch {
+        if self.is_lost_epoch(channel.peer_epoch) {
             let epoch = channel.peer_epoch;
             return Some(format!("shard={peer} received a segment from the lost epoch={epoch}"));
         }
@@ -252,6 +304,13 @@ impl Kernel {
         let known_epoch = own_channel.peer_epoch.max(self.get_fence(peer));
         (own_channel.next_inbound_sequence > 0 && known_epoch < peer_view.own_fence)
             .then(|| format!("it lacks the forced recovery of shard={peer}"))
+    }
+
+    /// Whether the stale replica has not seen the commit of this shard's `epoch`.
+    fn is_lost_epoch(&mut self, epoch: u32) -> bool {
+        let stored_epoch = self.store.get_header().epoch as u32;
+        let confirmed_epoch = self.store.get(ConfirmedEpochKey(())).copied();
+        !self.is_unverified_replacement() && confirmed_epoch.unwrap_or(stored_epoch) < epoch
     }
 
     /// Received segments that still wait in memory count as having taken effect.

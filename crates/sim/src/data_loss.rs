@@ -42,10 +42,10 @@ impl Simulation {
             }
             let lost_shards = simulation.find_lost_shards().unwrap_or_default();
             for &shard in &lost_shards {
-                let commit_log = simulation.workload.cluster.commit_log.lock();
+                let stale_shard = simulation.find_relaying_shard(shard).unwrap_or(shard);
                 assert!(
-                    commit_log.has_lost_commits(shard),
-                    "shard={shard} does not serve, but lost no commit"
+                    simulation.workload.cluster.commit_log.lock().has_lost_commits(stale_shard),
+                    "shard={shard} does not serve, but shard={stale_shard} lost no commit"
                 );
             }
             if !lost_shards.is_empty() {
@@ -119,6 +119,14 @@ impl Simulation {
                 summary.waiting_for.concat().contains("replace-shards").then_some(summary.shard)
             })
             .collect()
+    }
+
+    /// The other forced shard whose lost commits are why `shard` does not serve.
+    fn find_relaying_shard(&self, shard: ShardId) -> Option<ShardId> {
+        let summaries = self.workload.cluster.get_shard_summaries();
+        let status = summaries.iter().find(|summary| summary.shard == shard)?.waiting_for.concat();
+        let (_, suffix) = status.split_once("through those of shard=")?;
+        suffix.split_once(';')?.0.parse().ok().map(ShardId)
     }
 
     fn replace_shards(&mut self, lost_shards: &BTreeSet<ShardId>) {

@@ -58,7 +58,8 @@ impl ShardLoader {
     /// Answers the query of a forced shard, whose own replacement would otherwise wait for this one. Drops other frames.
     pub fn handle_frame(&mut self, source: ShardId, payload: &[u8]) {
         if let Some(Comparison::Query { nonce, .. }) = Comparison::from_frame(payload) {
-            self.outputs.push(Comparison::Loading { nonce }.into_frame(source));
+            let is_replacement = self.has_unfinished_replacement();
+            self.outputs.push(Comparison::Loading { nonce, is_replacement }.into_frame(source));
         }
     }
 

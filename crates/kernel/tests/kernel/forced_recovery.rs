@@ -4,7 +4,14 @@
 use std::{rc::Rc, time::Duration};
 
 use vatwork_abi::codec::Slot;
-use vatwork_types::{ComponentId, ShardId, request::Response};
+use vatwork_kernel::ShardLoader;
+use vatwork_types::{
+    ComponentId, ShardId,
+    backup::RestoreStep,
+    request::Response,
+    session::SessionOperation,
+    state_machine::{LeaderStateMachine, Output},
+};
 
 use crate::{lost_shards::replace_shard, support::*};
 
@@ -193,4 +200,74 @@ fn forced_shard_sends_to_a_shard_that_is_added_later() {
     client.restart_leader(1);
     assert_eq!(client.call_method::<u64>(target, "add", 1), 5);
     assert_eq!(client.list_lost_shards(), [].into());
+}
+
+/// A component moves from shard 2 through shard 3 to shard 4, which has never exchanged an item with shard 2.
+/// Shards 2 and 3 are then forced from states that precede both moves.
+fn lose_relayed_move(client: &mut Client) {
+    let service = client.spawn_service(3);
+    client.move_component(service.admin, 2).unwrap();
+    // Shard 1 has the session, which must see nothing of it.
+    let component = client.identify_owner(service.root);
+    client.run_operation(SessionOperation::Close);
+    client.run_until_idle_for(TREE_IDLE_TIME);
+    let states = [2, 3].map(|shard| (shard, client.copy_state(shard)));
+    for (source, destination) in [(2, 3), (3, 4)] {
+        let (now, max_pause) = (client.now, Duration::from_secs(5));
+        let kernel = &mut client.get_shard(source).kernel;
+        kernel.start_unrequested_move(now, component, ShardId(destination), max_pause);
+        client.run_until_idle_for(TREE_IDLE_TIME);
+    }
+    states.into_iter().for_each(|(shard, state)| client.force_recovery(shard, state));
+}
+
+#[test]
+fn replica_does_not_serve_if_its_lost_commits_may_have_passed_through_another_forced_shard() {
+    let mut client = Client::new(4);
+    lose_relayed_move(&mut client);
+    client.broken_links.insert((4, 3));
+    client.run_for(Duration::from_secs(2));
+    let status = client.get_shard(2).kernel.describe_forced_recovery();
+    assert_eq!(status.unwrap(), "the forced recovery needs an answer from shard=3");
+
+    client.broken_links.clear();
+    client.run_for(Duration::from_secs(2));
+    assert_eq!(client.list_lost_shards(), [2, 3].map(ShardId).into());
+    replace_shard(&mut client);
+}
+
+#[test]
+fn new_leader_needs_a_replacement_too_if_that_of_the_relaying_shard_has_begun() {
+    let mut client = Client::new(4);
+    lose_relayed_move(&mut client);
+    client.run_for(Duration::from_secs(2));
+    client.run_replacement_steps(3, vec![RestoreStep::BeginReplacement]);
+    client.restart_leader(2);
+    client.broken_links.insert((3, 2));
+    client.run_slice(2);
+    client.commit_batch(2);
+    let mut loader = ShardLoader::new(Box::new(StateHandle(client.copy_state(3))));
+    for (.., payload) in client.frames.iter().filter(|frame| (frame.0, frame.1) == (2, 3)) {
+        loader.handle_frame(ShardId(2), payload);
+    }
+    for output in loader.take_batch(client.now).unwrap().outputs {
+        let (Output::Frame { payload, .. }, now) = (output, client.now) else { continue };
+        client.get_shard(2).kernel.handle_frame(now, ShardId(3), payload);
+    }
+    client.run_for(Duration::from_secs(2));
+    assert!(client.list_lost_shards().contains(&ShardId(2)));
+}
+
+#[test]
+fn forced_shard_serves_if_no_third_shard_has_received_the_lost_commits_of_another() {
+    let mut scenario = Scenario::new();
+    let stale_state = scenario.client.copy_state(1);
+    scenario.send_segment(5);
+    scenario.client.run_until_idle();
+    let complete_state = scenario.client.copy_state(2);
+    scenario.client.force_recovery(2, complete_state);
+
+    scenario.force_replica(1, stale_state);
+    assert_eq!(scenario.client.get_shard(2).kernel.describe_forced_recovery(), None);
+    scenario.assert_conflict("the forced replica lacks commits");
 }
