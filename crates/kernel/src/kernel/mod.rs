@@ -4,6 +4,7 @@ mod inbound_frames;
 pub(crate) mod open_batch;
 mod slices;
 mod tasks;
+pub(crate) mod unconfirmed_writes;
 
 use std::rc::Rc;
 
@@ -82,6 +83,7 @@ pub struct Kernel {
     pub(crate) streams: Streams,
     pub(crate) sweeper: Sweeper,
     pub(crate) trees: Trees,
+    unconfirmed_batches: unconfirmed_writes::UnconfirmedBatches,
     pub(crate) garbage: GarbageQueue,
     pub(crate) statistics: ShardStatistics,
     pub(crate) activity: ActivityMeter,
@@ -155,6 +157,7 @@ impl Kernel {
             streams: Streams::default(),
             sweeper: Sweeper::default(),
             trees: Trees::default(),
+            unconfirmed_batches: Default::default(),
             statistics: ShardStatistics::default(),
             activity: ActivityMeter::new(now.monotonic),
             batch: OpenBatch::new(now.monotonic),
@@ -170,6 +173,7 @@ impl Kernel {
 
     fn resume_work(&mut self) {
         self.propose_epoch();
+        self.store.remove(crate::storage::schema::UnconfirmedWritesKey(()));
         self.store.load_table::<crate::storage::schema::UnsentClaimKey>();
         self.store.load_table::<ChargeKey>();
         self.store.load_table::<OrderingSwitchKey>();

@@ -124,6 +124,7 @@ impl LeaderStateMachine for Kernel {
         }
         self.emit_frames();
         self.store_open_chunks();
+        self.store_unconfirmed_writes();
         self.add_service_time_to_batch();
         let (number, outputs) = self.batch.seal();
         self.schedule_remaining_frames();
@@ -154,6 +155,7 @@ impl LeaderStateMachine for Kernel {
             self.resume_letter_report();
             self.resume_reference_trees();
         }
+        self.confirm_writes(batch_number);
         self.report_refusals(batch_number);
         self.release_stored_modules(batch_number);
     }

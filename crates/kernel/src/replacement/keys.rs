@@ -18,13 +18,14 @@ use super::create_loss_rejection;
 use crate::{
     audit::{read_row, visit_rows},
     identity::{HolderId, map_outcome},
+    kernel::unconfirmed_writes::UnconfirmedWrites,
     quota::get_excess_result_bytes,
     session::claims::find_repeatable_key,
     storage::{Key, encode, rows::*, schema::*},
 };
 
 /// The tags of the tables that a replacement edits instead of deleting, in ascending order.
-pub const SESSION_TABLES: [u8; 15] = [
+pub const SESSION_TABLES: [u8; 16] = [
     AlarmKey::TAG,
     SessionKey::TAG,
     SessionIndexKey::TAG,
@@ -32,6 +33,7 @@ pub const SESSION_TABLES: [u8; 15] = [
     SessionDetailsKey::TAG,
     ClientSessionKey::TAG,
     SessionAliasKey::TAG,
+    UnconfirmedWritesKey::TAG,
     EndedAliasesKey::TAG,
     ExpiredKey::TAG,
     MinExpiryTimeKey::TAG,
@@ -70,7 +72,14 @@ fn is_repeatable(id: &CommandId) -> bool {
 impl RetainedKeys {
     pub fn find(stale_replica: &dyn StateReader, service_time_us: u64) -> Self {
         let mut keys = Self::default();
-        keys.edit_results(stale_replica, service_time_us);
+        let unconfirmed = read_row(stale_replica, UnconfirmedWritesKey(())).unwrap_or_default();
+        keys.edit_results(stale_replica, service_time_us, &unconfirmed);
+        if let Some(confirmed_end) = unconfirmed.confirmed_stream_end
+            && let Some(mut partition) = read_row(stale_replica, StreamPartitionKey(()))
+        {
+            partition.exclude_events_after(confirmed_end);
+            keys.edit_row(StreamPartitionKey(()), Some(&partition));
+        }
         keys.edit_sessions(stale_replica);
         keys.retain_rows(stale_replica, |SessionIndexKey(..), session| session);
         keys.retain_rows(stale_replica, |ClientSessionKey(..), session| session);
@@ -113,8 +122,8 @@ impl RetainedKeys {
         });
     }
 
-    /// An outcome that is pending, or needs references or a shared body, becomes unknown.
-    fn edit_results(&mut self, reader: &dyn StateReader, service_time_us: u64) {
+    /// An outcome that is pending or `unconfirmed`, or needs references or a shared body, becomes unknown.
+    fn edit_results(&mut self, reader: &dyn StateReader, service_time_us: u64, unconfirmed: &UnconfirmedWrites) {
         visit_rows(reader, |ResultKey(session, id), mut result| {
             let row = read_row(reader, SessionKey(session))
                 .filter(|row| is_repeatable(&id) && !row.key.starts_with(SINGLE_USE_KEY_PREFIX));
@@ -124,6 +133,7 @@ impl RetainedKeys {
             result.promise_name = None;
             result.alarm.take_if(|_| matches!(result.state, CommandState::Pending(_)));
             if result.iter_names().next().is_some()
+                || unconfirmed.contains_result(&key)
                 || matches!(
                     result.state,
                     CommandState::Pending(_) | CommandState::SettledWithBodies(_)

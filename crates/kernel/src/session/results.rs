@@ -121,6 +121,9 @@ impl Kernel {
         mut result: CommandResult,
     ) {
         if matches!(id, CommandId::Key(_)) && !matches!(result.state, CommandState::Pending(_)) {
+            if super::claims::find_repeatable_key(&id).is_some() {
+                self.record_unconfirmed_result(&ResultKey(session, id.clone()));
+            }
             let retention = self.get_idle_timeout(session);
             let alarm = Alarm::ExpireResult(id.clone());
             result.alarm = Some(self.schedule_alarm(session, retention, alarm));

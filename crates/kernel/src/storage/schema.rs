@@ -349,6 +349,9 @@ define_tables! {
     /// The sequence number of the last epoch that is known to have committed. Absent if that is the
     /// header's.
     41 Lazy Stays confirmed_epoch: ConfirmedEpochKey(unit: ()) => u32;
+    /// The results and events that are not known to have committed. Absent if there are none.
+    97 Lazy Stays unconfirmed_writes: UnconfirmedWritesKey(unit: ())
+        => crate::kernel::unconfirmed_writes::UnconfirmedWrites;
     /// For each shard that has been forced, a sequence number above those of its lost epochs.
     42 Resident Stays epoch_fences: EpochFenceKey(shard: ShardId) => u32;
     /// The live components that automatic placement does not move.

@@ -45,6 +45,17 @@ pub fn parse_stream_end(key: &[u8], value: &[u8]) -> Option<StreamPosition> {
     (key == [StreamPartitionKey::TAG]).then(|| decode::<Partition>(value).end)
 }
 
+impl Partition {
+    /// Puts the events after `confirmed_end` into a gap, so that no read yields them.
+    pub fn exclude_events_after(&mut self, confirmed_end: StreamPosition) {
+        let mut before = confirmed_end;
+        while let Some(gap) = self.gaps.pop_if(|gap| gap.after.sequence >= before.sequence) {
+            before = std::cmp::min_by_key(before, gap.before, |position| position.sequence);
+        }
+        self.gaps.push(Gap { before, after: self.end });
+    }
+}
+
 /// Marks every event in the restored `state` as backed up.
 pub fn confirm_restored_events(state: &mut Overlay) {
     let key = StreamPartitionKey(()).to_bytes();
@@ -66,6 +77,7 @@ impl Kernel {
         let end = &mut self.get_partition_mut().end;
         let position = StreamPosition { epoch, sequence: end.sequence + 1 };
         let previous = std::mem::replace(end, position);
+        self.record_unconfirmed_event(previous);
         if previous.epoch != epoch && previous != StreamPosition::START {
             // All events of a chunk have one epoch.
             self.store_open_chunks();

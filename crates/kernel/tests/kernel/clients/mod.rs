@@ -7,6 +7,7 @@ mod names;
 mod order;
 mod payers;
 mod quotas;
+mod replacements;
 mod used_keys;
 
 use vatwork_abi::{codec::Slot, services::*};

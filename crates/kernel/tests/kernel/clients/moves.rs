@@ -8,7 +8,7 @@ use super::*;
 
 const KEY: Option<&str> = Some("invoice");
 
-fn open_with_root(
+pub(super) fn open_with_root(
     client: &mut Client,
     shard: u32,
     session_key: &str,

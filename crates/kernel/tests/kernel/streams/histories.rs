@@ -169,3 +169,34 @@ fn home_reports_one_gap_for_the_components_that_are_lost_with_their_host() {
     };
     assert_eq!(read_numbers(&mut client, 2, create_read(resume)), Ok((Vec::new(), resume)));
 }
+
+/// A deposed leader has appended events in two batches, and its successor has moved the producer without them.
+#[test]
+fn replacement_omits_the_events_that_are_not_known_to_have_committed() {
+    let mut client = Client::new(2);
+    let producer = spawn_producer(&mut client, 1);
+    let component = client.identify_owner(producer.root);
+    append_trades(&mut client, producer.root, &[1]);
+    let confirmed_end = read_trades(&mut client, 1).1;
+    for number in [2, 3] {
+        client.submit_command(create_call(producer.root, "append", (TRADES, [number], 0)));
+        client.run_slice(1);
+    }
+    let deposed_state = client.fork_deposed_leader(1);
+    client.next_sequence -= 2;
+    assert_eq!(read_stream_end(&StateHandle(deposed_state.clone())).sequence, confirmed_end.sequence + 2);
+    client.move_component(producer.admin, 2).unwrap();
+    client.force_recovery(1, deposed_state);
+    replace_shard(&mut client);
+    let root = import_again(&mut client, component);
+    append_trades(&mut client, root, &[4]);
+    client.run_until_idle();
+
+    let page = read_page(&mut client, 1, create_read(StreamPosition::START)).unwrap();
+    assert_eq!((list_numbers(&page), page.next), (vec![1], confirmed_end));
+    let Err(StreamError::Lost { resume }) = read_page(&mut client, 1, create_read(page.next))
+    else {
+        panic!("the gap was not reported");
+    };
+    assert_eq!(read_numbers(&mut client, 1, create_read(resume)).unwrap().0, [4]);
+}

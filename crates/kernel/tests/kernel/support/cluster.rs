@@ -81,7 +81,7 @@ pub struct Shard {
     pub kernel: Kernel,
     pub state: Rc<ShardState>,
     pub slice_budget: SliceBudget,
-    uncommitted: VecDeque<Batch>,
+    pub(super) uncommitted: VecDeque<Batch>,
 }
 
 /// What all shards have committed and sent.

@@ -45,6 +45,17 @@ impl Cluster {
         self.shards.insert(shard, current);
     }
 
+    /// Returns a replica of `shard` with its leader's uncommitted batches. The shard continues
+    /// without them, under a new leader.
+    pub fn fork_deposed_leader(&mut self, shard: u32) -> Rc<ShardState> {
+        let state = self.copy_state(shard);
+        for batch in &self.shards[&shard].uncommitted {
+            apply_writes(&state, &batch.write_set, &mut Traffic::default());
+        }
+        self.restart_leader(shard);
+        state
+    }
+
     pub fn list_lost_shards(&self) -> BTreeSet<ShardId> {
         let shards = self.shards.iter().filter(|(_, shard)| shard.kernel.needs_replacement());
         shards.map(|(id, _)| ShardId(*id)).collect()
