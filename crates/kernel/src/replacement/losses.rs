@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use vatwork_types::{ComponentId, ShardId, state::StateReader};
 
-use super::{keys::RetainedKeys, moved::Fate, survey::Survey};
+use super::{moved::Fate, retained::RetainedRows, survey::Survey};
 use crate::{
     audit::{read_row, visit_rows},
     channels::frame::decode_items,
@@ -52,7 +52,7 @@ pub fn describe_lost_message(message: &Message, last_state: &str) -> String {
 pub struct Losses {
     pub report: LossReport,
     pub messages: Vec<LostMessage>,
-    pub keys: RetainedKeys,
+    pub keys: RetainedRows,
     pub stale_header: ShardHeader,
     /// Of the kernel's own dead letters. Later ones are copies that an interrupted attempt loaded.
     pub last_dead_letter_sequence: u64,
@@ -62,7 +62,7 @@ impl Losses {
     pub fn find(shard: ShardId, stale_replica: &dyn StateReader, survey: &mut Survey) -> Self {
         let mut losses = Self::default();
         visit_rows(stale_replica, |HeaderKey(()), header| losses.stale_header = header);
-        losses.keys = RetainedKeys::find(stale_replica, losses.stale_header.service_time_us);
+        losses.keys = RetainedRows::find(stale_replica, losses.stale_header.service_time_us);
         losses.report.has_stale_replica =
             losses.stale_header.origin != ShardOrigin::UnverifiedReplacement;
         visit_rows(stale_replica, |UsageKey(holder), usage| {

@@ -14,7 +14,6 @@ use vatwork_types::{
 
 use super::{
     create_loss_rejection,
-    keys::SESSION_TABLES,
     losses::Losses,
     moved::{Fate, RoutedComponent},
     survey::{Holding, SentBody, Survey},
@@ -29,7 +28,6 @@ use crate::{
     promises::value_cycles::CycleSearch,
     references::{bodies::StoredBody, is_counted, residence::Residence},
     storage::{Key, MAX_PAGE_BYTES, decode, encode, rows::*, schema::*},
-    streams::STREAM_TABLES,
 };
 
 /// The holdings of one identity.
@@ -312,7 +310,7 @@ impl Replacements {
     }
 
     /// The dead letters come first, under unused keys. One chunk then deletes every other row but those
-    /// of sessions and streams, and counts them. So after any prefix of the chunks, another attempt finds each message once.
+    /// of the tables that stay, and counts them. So after any prefix of the chunks, another attempt finds each message once.
     pub fn take_chunks(
         &mut self,
         shard: ShardId,
@@ -392,7 +390,7 @@ impl Replacements {
     }
 }
 
-/// Keeps only the kernel's dead letters with `sequences`, the tables of sessions and streams, the epoch, and the count by which the kernel
+/// Keeps only the kernel's dead letters with `sequences`, the tables that [stay](ReplacementClass), the epoch, and the count by which the kernel
 /// knows that it must compare its channels.
 fn create_deletion_chunk(stale_header: ShardHeader, sequences: Range<u64>) -> WriteSet {
     let (settlements, garbage, admin_records) = Default::default();
@@ -408,9 +406,8 @@ fn create_deletion_chunk(stale_header: ShardHeader, sequences: Range<u64>) -> Wr
     let mut chunk = WriteSet::default();
     chunk.push(Write::DeleteRange { start: &[], end: &encode_key(sequences.start) });
     let mut start = encode_key(sequences.end);
-    const { assert!(DeadLetterKey::TAG < SESSION_TABLES[0]) };
-    const { assert!(DeadLetterKey::TAG < STREAM_TABLES[0]) };
-    for tag in BTreeSet::from_iter(SESSION_TABLES.into_iter().chain(STREAM_TABLES)) {
+    let tables = TABLES.iter().filter(|table| table.replacement_class != ReplacementClass::Deleted);
+    for tag in BTreeSet::from_iter(tables.map(|table| table.tag)) {
         chunk.push(Write::DeleteRange { start: &start, end: &[tag] });
         start = vec![tag + 1];
     }

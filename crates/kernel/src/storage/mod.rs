@@ -51,6 +51,7 @@ pub trait Key: KeyPart + Clone + Debug + Eq + Hash + 'static {
     const IS_RESIDENT: bool;
     const IS_BULK: bool;
     const MOVE_CLASS: schema::MoveClass;
+    const REPLACEMENT_CLASS: schema::ReplacementClass;
     type Row: Serialize + DeserializeOwned + 'static;
 
     fn select_cache(caches: &mut Caches) -> &mut TableCache<Self>;

@@ -6,7 +6,7 @@ use serde_bytes::ByteBuf;
 
 use super::{
     Key, KeyRange, Store,
-    schema::{MoveClass, TABLES},
+    schema::{DeadLetterKey, MoveClass, ReplacementClass, TABLES},
 };
 use crate::identity::HolderId;
 
@@ -33,6 +33,7 @@ type RowWriter = fn(&mut Store, &[u8], RowChange);
 pub struct Table {
     pub tag: u8,
     move_class: MoveClass,
+    pub replacement_class: ReplacementClass,
     has_holder_key: bool,
     /// These are present if the table is verbatim.
     flush_rows: Option<fn(&mut Store)>,
@@ -48,8 +49,17 @@ impl Table {
             has_holder_key || !is_verbatim,
             "a verbatim table's key must begin with a HolderId"
         );
+        assert!(
+            has_holder_key || !matches!(K::REPLACEMENT_CLASS, ReplacementClass::PerSession),
+            "the key of a table of the class PerSession must begin with a HolderId"
+        );
+        assert!(
+            K::TAG > DeadLetterKey::TAG || matches!(K::REPLACEMENT_CLASS, ReplacementClass::Deleted),
+            "a replacement deletes every table before the dead letters"
+        );
         Self {
             tag: K::TAG,
+            replacement_class: K::REPLACEMENT_CLASS,
             move_class: K::MOVE_CLASS,
             has_holder_key,
             flush_rows: if is_verbatim { Some(Store::flush_table::<K>) } else { None },

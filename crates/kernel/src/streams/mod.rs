@@ -28,19 +28,11 @@ use crate::{
     Kernel,
     channels::frame::Item,
     storage::{
-        Key, encode_into,
-        schema::{ExpiredStreamKey, StreamChunkKey, StreamEpochKey, StreamKey, StreamPartitionKey},
+        encode_into,
+        schema::{StreamChunkKey, StreamKey, StreamPartitionKey},
     },
 };
 
-/// The tags of all tables of streams, in ascending order.
-pub const STREAM_TABLES: [u8; 5] = [
-    StreamPartitionKey::TAG,
-    StreamEpochKey::TAG,
-    StreamKey::TAG,
-    ExpiredStreamKey::TAG,
-    StreamChunkKey::TAG,
-];
 /// A chunk ends with its batch, or with the event that reaches this size.
 const MAX_CHUNK_BYTES: usize = 16 << 10;
 /// What a chunk counts as beyond its events.

@@ -1,12 +1,12 @@
-//! Carries the stale replica's idempotency keys into its replacement.
+//! Carries the stale replica's idempotency keys and events into its replacement.
 //!
 //! Each session that can be opened again stays as an ended one, with nothing but its keyed results.
 //! The [used keys](crate::keys) of the lost components stay too, for the next deployments of their names.
 //!
-//! The [tables](SESSION_TABLES) are edited in place, and editing them again changes nothing. So an
+//! The [tables](ReplacementClass) are edited in place, and editing them again changes nothing. So an
 //! interrupted replacement loses no key.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::ControlFlow};
 
 use vatwork_types::{
     ClientId,
@@ -21,38 +21,11 @@ use crate::{
     kernel::unconfirmed_writes::UnconfirmedWrites,
     quota::get_excess_result_bytes,
     session::claims::find_repeatable_key,
-    storage::{Key, encode, rows::*, schema::*},
-};
-
-/// The tags of the tables that a replacement edits instead of deleting, in ascending order.
-pub const SESSION_TABLES: [u8; 16] = [
-    AlarmKey::TAG,
-    SessionKey::TAG,
-    SessionIndexKey::TAG,
-    ResultKey::TAG,
-    SessionDetailsKey::TAG,
-    ClientSessionKey::TAG,
-    SessionAliasKey::TAG,
-    UnconfirmedWritesKey::TAG,
-    EndedAliasesKey::TAG,
-    ExpiredKey::TAG,
-    MinExpiryTimeKey::TAG,
-    SessionOpenersKey::TAG,
-    KeyCountKey::TAG,
-    UsedKeyKey::TAG,
-    KeyScopeKey::TAG,
-    KeyHorizonKey::TAG,
-];
-const _: () = {
-    let mut index = 1;
-    while index < SESSION_TABLES.len() {
-        assert!(SESSION_TABLES[index - 1] < SESSION_TABLES[index]);
-        index += 1;
-    }
+    storage::{Key, KeyPart, encode, rows::*, schema::*},
 };
 
 #[derive(Default)]
-pub struct RetainedKeys {
+pub struct RetainedRows {
     /// The new encoded value of each row that changes. `None` deletes it.
     pub edits: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
     pub sessions: BTreeMap<HolderId, ResultTotals>,
@@ -69,7 +42,7 @@ fn is_repeatable(id: &CommandId) -> bool {
     find_repeatable_key(id).is_some()
 }
 
-impl RetainedKeys {
+impl RetainedRows {
     pub fn find(stale_replica: &dyn StateReader, service_time_us: u64) -> Self {
         let mut keys = Self::default();
         let unconfirmed = read_row(stale_replica, UnconfirmedWritesKey(())).unwrap_or_default();
@@ -84,11 +57,18 @@ impl RetainedKeys {
         keys.retain_rows(stale_replica, |SessionIndexKey(..), session| session);
         keys.retain_rows(stale_replica, |ClientSessionKey(..), session| session);
         keys.retain_rows(stale_replica, |SessionAliasKey(_), session| session);
-        keys.retain_rows(stale_replica, |EndedAliasesKey(session), _| session);
-        keys.retain_rows(stale_replica, |ExpiredKey(session, _), _| session);
-        keys.retain_rows(stale_replica, |ClaimingSessionKey(session), ()| session);
-        keys.retain_rows(stale_replica, |MinExpiryTimeKey(session), _| session);
-        keys.retain_rows(stale_replica, |SessionOpenersKey(session), _| session);
+        keys.retain_session_tables(stale_replica);
+        visit_rows(stale_replica, |CachedTraceKey(session, key), _| {
+            if !keys.sessions.contains_key(&session) || key.starts_with(SINGLE_USE_KEY_PREFIX) {
+                keys.edit_row(CachedTraceKey(session, key), None);
+            }
+        });
+        // A cancelled spawn may still be on its way. The key of a lost component can be used again.
+        visit_rows(stale_replica, |key: KeyedSpawnKey, component| {
+            if component.is_some() {
+                keys.edit_row(key, None);
+            }
+        });
         visit_rows(stale_replica, |key @ AlarmKey(_, _, session, _), alarm| {
             let is_retained = match alarm {
                 Alarm::RemoveUsedKey(..)
@@ -120,6 +100,18 @@ impl RetainedKeys {
                 self.edit_row(key, None);
             }
         });
+    }
+
+    /// Does the same for each table of the class [`ReplacementClass::PerSession`].
+    fn retain_session_tables(&mut self, reader: &dyn StateReader) {
+        for table in TABLES.iter().filter(|table| table.replacement_class == ReplacementClass::PerSession) {
+            reader.scan(&[table.tag], &[table.tag + 1], &mut |key, _| {
+                if !self.sessions.contains_key(&HolderId::read_from(&mut &key[1..])) {
+                    self.edits.insert(key.to_vec(), None);
+                }
+                ControlFlow::Continue(())
+            });
+        }
     }
 
     /// An outcome that is pending or `unconfirmed`, or needs references or a shared body, becomes unknown.
