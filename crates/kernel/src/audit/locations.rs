@@ -21,7 +21,8 @@ use crate::{
 pub struct MisplacedResolver {
     pub resolver: Resolver,
     pub actual: Location,
-    /// `None` if the resolver has not been reported since the switch from format version 3.
+    /// `None` if the resolver has not been reported since the switch from format version 3, or if its record's
+    /// shard is not among the readers.
     pub recorded: Option<Location>,
 }
 
@@ -42,7 +43,7 @@ struct LocationAuditor<'a, F> {
     visit: F,
 }
 
-/// Visits each resolver in `readers` whose record is there too, and does not lead to it.
+/// Visits each resolver in `readers` whose record does not lead to it, or belongs to another shard.
 pub fn visit_misplaced_resolvers(
     readers: &Readers,
     moves: &MoveIndex,
@@ -155,7 +156,9 @@ impl<F: FnMut(MisplacedResolver)> LocationAuditor<'_, F> {
 
     fn check_resolver(&mut self, resolver: Resolver, actual: Location, container: Container) {
         let promise = resolver.promise;
-        let Some(&reader) = self.readers.get(&promise.shard) else { return };
+        let Some(&reader) = self.readers.get(&promise.shard) else {
+            return (self.visit)(MisplacedResolver { resolver, actual, recorded: None });
+        };
         let row = resolver.may_have_followers().then(|| read_row(reader, PromiseKey(promise)));
         let Some(row) = row.flatten().filter(|row| row.outcome.is_none()) else { return };
         let (stored, in_transit) =

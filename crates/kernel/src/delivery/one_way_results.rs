@@ -25,7 +25,7 @@ pub const COMMITTED_TARGET: Identity = Identity::StaleResolver;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct OneWayResult {
     /// The component that received the message.
-    component: HolderId,
+    pub component: HolderId,
     /// That of the message's [origin](Message::get_origin).
     sender: Sender,
     method: String,
@@ -40,6 +40,20 @@ pub struct OneWayFailure {
     method: String,
     trace: Trace,
     cause: String,
+}
+
+impl OneWayResult {
+    /// The message of the dead letter.
+    pub fn into_message(self) -> Message {
+        create_committed_message(self.sender, self.method, self.trace)
+    }
+}
+
+fn create_committed_message(sender: Sender, method: String, trace: Trace) -> Message {
+    let arguments = create_plain_value(&format!(
+        "not kept: the message of sender={sender} ran, and its deferred result was rejected"
+    ));
+    Message::new(sender, COMMITTED_TARGET, method, arguments, trace)
 }
 
 impl Kernel {
@@ -91,10 +105,7 @@ impl Kernel {
                 .send_item(self.get_location(failure.component), Item::OneWayFailure(failure));
         };
         let OneWayFailure { sender, method, trace, cause, .. } = *failure;
-        let arguments = create_plain_value(&format!(
-            "not kept: the message of sender={sender} ran, and its deferred result was rejected"
-        ));
-        let message = Message::new(sender, COMMITTED_TARGET, method, arguments, trace);
+        let message = create_committed_message(sender, method, trace);
         self.store_dead_letter(holder, Event::Message(Box::new(message)), cause);
     }
 }

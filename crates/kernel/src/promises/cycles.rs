@@ -41,6 +41,10 @@ pub struct WaitState {
 }
 
 impl WaitState {
+    pub fn new(promise: PromiseId, report: Option<LocationReport>) -> Box<Self> {
+        Box::new(Self { probe: Probe { origin: promise, round: 0 }, report })
+    }
+
     pub fn get_report(&self) -> Option<LocationReport> {
         self.report
     }
@@ -73,8 +77,7 @@ impl Kernel {
     /// Stores `report` in the record of `promise`, unless that has a later one or is settled.
     pub(crate) fn store_location(&mut self, promise: PromiseId, report: LocationReport) {
         let Some(state) = self.find_wait_state(promise) else { return };
-        let probe = Probe { origin: promise, round: 0 };
-        let state = state.get_or_insert_with(|| Box::new(WaitState { probe, report: None }));
+        let state = state.get_or_insert_with(|| WaitState::new(promise, None));
         if state.report.is_none_or(|known| report.supersedes(known)) {
             let previous = state.get_awaited();
             state.report = Some(report);

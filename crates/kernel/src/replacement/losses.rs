@@ -73,6 +73,7 @@ impl Losses {
         for message in survey.unacknowledged_messages.remove(&shard).unwrap_or_default() {
             losses.add_message(message, "unacknowledged");
         }
+        losses.read_one_way_results(shard, stale_replica, survey);
         let unacknowledged_count = losses.messages.len();
         losses.read_dead_letters(shard, stale_replica);
         if losses.report.has_stale_replica {
@@ -95,6 +96,27 @@ impl Losses {
         }
         let cause = describe_lost_message(&message, last_state);
         self.messages.push((message, cause));
+    }
+
+    /// A component that has left `shard` can still settle the deferred result of a one-way message that it ran there.
+    /// Its row then stays. If the outcome is unknown or a rejection, it gets a dead letter.
+    fn read_one_way_results(&mut self, shard: ShardId, reader: &dyn StateReader, survey: &Survey) {
+        visit_rows(reader, |key @ OneWayResultKey(promise), result| {
+            let component = result.component.to_component(shard);
+            let routed = survey.routed_components.get(&component);
+            let is_hosted = routed.is_some_and(|routed| matches!(routed.fate, Fate::Hosted { .. }));
+            if is_hosted && survey.surviving_resolvers.contains_key(&promise) {
+                return;
+            }
+            self.keys.edit_row(key, None);
+            if is_hosted && !matches!(survey.known_outcomes.get(&promise), Some(Ok(_))) {
+                let cause = format!(
+                    "the shard lost its state; component={component} ran the message, and its deferred \
+                     result={promise} may have been rejected"
+                );
+                self.messages.push((result.into_message(), cause));
+            }
+        });
     }
 
     /// Those of an earlier attempt include the unacknowledged messages, which are not added again.

@@ -85,7 +85,7 @@ impl RetainedRows {
         keys
     }
 
-    fn edit_row<K: Key>(&mut self, key: K, row: Option<&K::Row>) {
+    pub fn edit_row<K: Key>(&mut self, key: K, row: Option<&K::Row>) {
         self.edits.insert(key.to_bytes(), row.map(encode));
     }
 

@@ -24,8 +24,8 @@ use crate::{
     identity::{HolderId, Identity, Message, PromiseId, Sender},
     lifecycle::exit_records::ExitBits,
     moves::MoveSignal,
-    ordering::reference_tree::registration::Registration,
-    promises::value_cycles::CycleSearch,
+    ordering::{locations::{Location, LocationReport}, reference_tree::registration::Registration},
+    promises::{cycles::WaitState, value_cycles::CycleSearch},
     references::{bodies::StoredBody, is_counted, residence::Residence},
     storage::{Key, MAX_PAGE_BYTES, decode, encode, rows::*, schema::*},
 };
@@ -41,15 +41,21 @@ pub struct Replacements {
     routed_components: BTreeMap<ComponentId, RoutedComponent>,
     /// The survivors that await each promise which stays pending in a replacement.
     subscribers: BTreeMap<PromiseId, Vec<ShardId>>,
+    /// The lost shards' promises that stay pending, because a survivor holds the resolver.
+    resolver_locations: BTreeMap<PromiseId, LocationReport>,
+    known_outcomes: BTreeMap<PromiseId, Outcome<Identity>>,
 }
 
 impl Replacements {
     pub fn build(mut survey: Survey, lost_shards: &BTreeSet<ShardId>, unix_time_us: u64) -> Self {
         let rows = lost_shards.iter().map(|shard| (*shard, BTreeMap::new())).collect();
         let (outboxes, routed_components, subscribers) = Default::default();
-        let mut replacements = Self { rows, outboxes, routed_components, subscribers };
+        let (mut resolver_locations, known_outcomes) = (survey.surviving_resolvers, survey.known_outcomes);
+        // One that waits for another promise may be in a cycle, whose probe is lost.
+        resolver_locations.retain(|_, report| matches!(report.location, Location::HeldIn(_)));
+        let mut replacements = Self { rows, outboxes, routed_components, subscribers, resolver_locations, known_outcomes };
         for (component, routed) in survey.routed_components {
-            replacements.add_routed_component(component, routed);
+            replacements.add_routed_component(component, routed, survey.spawn_keys.remove(&component));
         }
         for shard in lost_shards {
             let registration = Registration::new(survey.registration_round + 1);
@@ -127,7 +133,7 @@ impl Replacements {
         self.outboxes.entry((source, destination)).or_default().push(item);
     }
 
-    fn add_routed_component(&mut self, component: ComponentId, routed: RoutedComponent) {
+    fn add_routed_component(&mut self, component: ComponentId, routed: RoutedComponent, spawn_key: Option<String>) {
         let (home, holder) = (component.shard, HolderId::from_home(component));
         let create_item = |signal| Item::Move(component, Box::new(signal));
         if let Some(route) = routed.route {
@@ -144,6 +150,10 @@ impl Replacements {
             Fate::Hosted { host, exit, source } => {
                 if let Some(source) = source {
                     self.push_item(source, host, create_item(MoveSignal::Handover));
+                }
+                if let Some(key) = spawn_key.filter(|_| self.is_lost(home)) {
+                    self.put_row(home, KeyedSpawnKey(key.clone()), Some(holder));
+                    self.put_row(home, SpawnKeyKey(holder), key);
                 }
                 if let Some((exit, rows)) = exit.zip(self.rows.get(&home)) {
                     let key = ExitBits::get_key(holder);
@@ -183,8 +193,20 @@ impl Replacements {
         self.routed_components.get(&component).map(|routed| routed.fate)
     }
 
-    /// The outcome of a `promise` whose record is lost. Only the monitor of a component in a survivor stays pending.
+    fn is_running_in_survivor(&self, component: ComponentId) -> bool {
+        match self.find_fate(component) {
+            Some(fate) => matches!(fate, Fate::Hosted { exit: None, .. }),
+            None => !self.is_lost(component.shard),
+        }
+    }
+
+    /// The outcome of a `promise` whose record is lost. It stays pending if a survivor has its resolver, or hosts the
+    /// component that it monitors.
     fn get_outcome(&self, promise: PromiseId) -> Option<Outcome<Identity>> {
+        let known_outcome = self.known_outcomes.get(&promise);
+        if known_outcome.is_some() || self.resolver_locations.contains_key(&promise) {
+            return known_outcome.cloned();
+        }
         let monitored = promise
             .get_monitored()
             .and_then(|component| Some((component, self.find_fate(component)?)));
@@ -281,6 +303,8 @@ impl Replacements {
                     Promise { reference_count, exported_count, parent, ..Promise::default() };
                 if promise.shard == shard {
                     row.outcome = self.get_outcome(promise);
+                    let report = self.resolver_locations.get(&promise).filter(|_| row.outcome.is_none());
+                    row.wait_state = report.map(|report| WaitState::new(promise, Some(*report)));
                     for subscriber in self
                         .subscribers
                         .remove(&promise)
@@ -348,7 +372,7 @@ impl Replacements {
     fn detach_message(&self, shard: ShardId, message: Message) -> Box<Message> {
         let is_root = |slot: &Identity| matches!(slot, Identity::Object(_)) && !is_counted(slot);
         let is_intact = is_root(&message.target)
-            && message.target.get_component().is_some_and(|owner| !self.is_lost(owner.shard))
+            && message.target.get_component().is_some_and(|owner| self.is_running_in_survivor(owner))
             && message.arguments.slots.iter().all(is_root);
         let intact_parts = is_intact.then(|| (message.target, message.arguments.slots.clone()));
         let mut copy = message.remove_references(shard);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use vatwork_abi::Outcome;
 use vatwork_types::{ComponentId, ShardId, state::StateReader};
 
 use super::moved::RoutedComponent;
@@ -14,9 +15,9 @@ use crate::{
         read_row, visit_rows,
     },
     channels::frame::{Item, decode_items},
-    identity::{Identity, Message, ObjectId, PromiseId, Sender},
+    identity::{Identity, Message, ObjectId, PromiseId, Sender, iter_outcome_slots},
     moves::image::Row,
-    ordering::locations::LocationReport,
+    ordering::locations::{Location, LocationReport},
     quota::get_reported_bytes,
     references::{
         bodies::{BodyId, inline_body},
@@ -52,6 +53,12 @@ pub struct Survey {
     pub skipped_resolvers: Vec<PromiseId>,
     /// The locations of the resolvers in survivors whose last report was lost.
     pub lost_reports: Vec<(PromiseId, LocationReport)>,
+    /// The resolvers that survivors have of the lost shards' promises.
+    pub surviving_resolvers: BTreeMap<PromiseId, LocationReport>,
+    /// The outcomes without references that survivors have sent or received for the lost shards' promises.
+    pub known_outcomes: BTreeMap<PromiseId, Outcome<Identity>>,
+    /// The key of each spawn of a component in a survivor, at least if its home is lost.
+    pub spawn_keys: BTreeMap<ComponentId, String>,
     /// The proxies that await an outcome from a lost shard.
     pub subscriptions: Vec<(PromiseId, ShardId)>,
     /// The rows whose search for a cycle may have been in a lost shard.
@@ -88,7 +95,11 @@ impl Survey {
             visit_rows(reader, |_: RegistrationKey, row| {
                 survey.registration_round = survey.registration_round.max(row.round)
             });
-            survey.read_counts(shard, reader);
+            visit_rows(reader, |SpawnKeyKey(holder), key| {
+                let component = holder.to_component(shard);
+                survey.spawn_keys.extend(lost_shards.contains(&component.shard).then_some((component, key)));
+            });
+            survey.read_counts(shard, reader, lost_shards);
             survey.read_charges(shard, reader);
             survey.read_transfers(shard, reader, lost_shards);
         }
@@ -110,9 +121,12 @@ impl Survey {
             readers,
             moves,
             |MisplacedResolver { resolver, actual, .. }| {
-                survey
-                    .lost_reports
-                    .push((resolver.promise, LocationReport::from_stored(resolver, actual)));
+                let (promise, report) = (resolver.promise, LocationReport::from_stored(resolver, actual));
+                if !lost_shards.contains(&promise.shard) {
+                    survey.lost_reports.push((promise, report));
+                } else if !matches!(actual, Location::HeldIn(shard) if lost_shards.contains(&shard)) {
+                    survey.surviving_resolvers.insert(promise, report);
+                }
             },
         );
         survey
@@ -139,7 +153,13 @@ impl Survey {
         }
     }
 
-    fn read_counts(&mut self, shard: ShardId, reader: &dyn StateReader) {
+    fn add_known_outcome(&mut self, promise: PromiseId, outcome: &Outcome<Identity>) {
+        if !promise.is_monitor && iter_outcome_slots(outcome).next().is_none() {
+            self.known_outcomes.insert(promise, outcome.clone());
+        }
+    }
+
+    fn read_counts(&mut self, shard: ShardId, reader: &dyn StateReader, lost_shards: &BTreeSet<ShardId>) {
         visit_rows(reader, |EntryKey(holder, name), row| {
             let object = ObjectId { owner: holder.to_component(shard), name };
             self.add_holding(Identity::Object(object), shard, row.exported_count, None);
@@ -152,6 +172,9 @@ impl Survey {
             self.add_holding(Identity::Promise(promise), shard, row.exported_count, row.parent);
             self.search_origins.extend(row.may_need_cycle_search().then_some((shard, promise)));
             self.subscriptions.extend(row.is_subscribed.then_some((promise, shard)));
+            if let Some(outcome) = row.outcome.filter(|_| lost_shards.contains(&promise.shard)) {
+                self.add_known_outcome(promise, &outcome);
+            }
         });
         // A queued decrement will be sent, even to a replacement. Other items have only local counts.
         visit_rows(reader, |FlowItemKey(_, peer, ..), item| {
@@ -211,6 +234,8 @@ impl Survey {
                 if let Row::Entry(name, entry) = row {
                     let object = Identity::Object(ObjectId { owner: page.component, name: *name });
                     self.add_holding(object, destination, entry.exported_count, None);
+                } else if let Row::Header(header) = row {
+                    self.spawn_keys.extend(header.spawn_key.clone().map(|key| (page.component, key)));
                 }
             }
         }
@@ -226,6 +251,11 @@ impl Survey {
         item: Item,
         reader: &dyn StateReader,
     ) {
+        if let Item::Settle(promise, outcome) = &item
+            && promise.shard == lost_shard
+        {
+            self.add_known_outcome(*promise, outcome);
+        }
         let resolvers = match &item {
             Item::Image(page) => page.rows.iter().flat_map(Row::list_resolvers).collect(),
             _ => Vec::from_iter(item.get_message().into_iter().flat_map(Message::iter_resolvers)),

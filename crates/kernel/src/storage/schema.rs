@@ -73,7 +73,7 @@ pub enum ReplacementClass {
     /// Like `Retained` for each session that keeps a keyed result, and otherwise like `Deleted`. The key must begin
     /// with the session's `HolderId`.
     PerSession,
-    /// They stay, except as code of their own in `replacement::retained` decides.
+    /// They stay, except as code of their own in `replacement` decides.
     Edited,
 }
 
@@ -203,7 +203,7 @@ define_tables! {
     /// How many dead letters no leader has reported for long enough to be scraped. Never 0.
     171 Lazy Stays Deleted unreported_letters: UnreportedLettersKey(unit: ()) => u64;
     /// The one-way messages whose methods have deferred their results, by the promise of that result.
-    201 Lazy Stays Deleted one_way_results: OneWayResultKey(promise: PromiseId)
+    201 Lazy Stays Edited one_way_results: OneWayResultKey(promise: PromiseId)
         => crate::delivery::one_way_results::OneWayResult;
     /// A copy of each failed handler's context, without counts. It outlasts the handler's watcher.
     135 Lazy Verbatim Deleted dead_letter_contexts: DeadLetterContextKey(component: HolderId, sequence: u64) => vatwork_abi::Value<String>;

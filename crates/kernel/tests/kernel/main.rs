@@ -17,6 +17,7 @@ mod images;
 mod incidents;
 mod ingress;
 mod large_values;
+mod lost_former_hosts;
 mod lost_shards;
 mod move_faults;
 mod overload;
