@@ -108,7 +108,7 @@ Seeds 0 to 3,999 then passed.
 - A shard without any surviving replica cannot be forced, so it cannot be replaced.
 - The lost components' state cannot be taken from the stale replica or from a backup.
 - One-way messages that existed only in the lost commits cannot be listed.
-- A forced shard whose lost commits were seen only by clients, or only by another shard that lost them too, passes the
+- A forced shard whose lost commits were seen only by clients, or only by another shard that lost them too and [passed nothing on](../bugs/relayed-effect-outlives-recovery.md), passes the
   comparison and serves its stale state, as before. Every remaining disk is then the same as if those commits had never
   happened, so a rule that refused it would refuse every forced recovery. A second model checked this. In its runs
   on real processes, the survivor reissued no component ID or session ID, and kept a revocation that another running node knew.
