@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: `replace-shards` replaces a moved component's host or home
-# effect: A stored key runs again, and a repeated `deploy` starts a second component.
-# avoid: Do not repeat calls or deployments from before the replacement.
+# test: pass
 """A key that the stale replica holds runs again if its lost component had moved to the replaced shard.
 
 Each counter moves from shard 1 to shard 2 and gets one keyed call, which all replicas store. Shard 2 is then replaced,

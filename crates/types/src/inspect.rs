@@ -144,6 +144,11 @@ pub enum Query {
         cursor: Vec<u8>,
         includes_arguments: bool,
     },
+    /// Like `UsedKeys`, for the keys that the addressed shard has of a `component` that was lost with its host.
+    LostKeys {
+        component: ComponentId,
+        after: Option<crate::keys::KeyHash>,
+    },
 }
 
 impl Query {
@@ -175,6 +180,7 @@ impl Query {
             | Self::Components { .. }
             | Self::TransientHolders { .. }
             | Self::Upgrades
+            | Self::LostKeys { .. }
             | Self::Trace { .. }
             | Self::Sessions { .. }
             | Self::KeyStatus { .. }
@@ -243,6 +249,8 @@ pub enum Report {
     State(crate::contents::StatePage),
     Queue(Box<crate::contents::QueuePage>),
     Shadows(Vec<Lookup<Vec<crate::rollout::ShadowFinding>>>),
+    /// `None` from the home of a component that is not lost.
+    LostKeys(Option<crate::keys::KeyPage>),
 }
 
 pub const MAX_TARGET_QUERY_LENGTH: usize = 128;

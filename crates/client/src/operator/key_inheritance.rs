@@ -50,15 +50,62 @@ impl Operator {
             if after.is_none() && shard == self.client.find_host(predecessor).await? {
                 page.keys.clear();
             }
-            after = page.keys.last().map(|record| record.hash);
-            let inheritance = Box::new(KeyInheritance { spawn_key: spawn_key.to_owned(), page });
-            let body = RequestBody::Shard(shard, ShardRequest::InheritKeys(inheritance));
-            self.client.send_request(ClientRequest::Routed(body)).await?;
+            after = self.send_key_page(shard, spawn_key, page).await?;
             if after.is_none() {
-                break;
+                return self.inherit_lost_keys(predecessor, shard, spawn_key).await;
             }
         }
         Ok(())
+    }
+
+    /// The keys of a `predecessor` that was lost are in the replacement of a former host, which its home need not
+    /// know. So this asks every shard.
+    async fn inherit_lost_keys(
+        &self,
+        predecessor: ComponentId,
+        shard: ShardId,
+        spawn_key: &str,
+    ) -> Result<()> {
+        if self.read_lost_key_page(predecessor.shard, predecessor, None).await?.is_none() {
+            return Ok(());
+        }
+        let shards = self.get_cluster_map().await?.shards.into_keys();
+        for source in shards.filter(|source| *source != ShardId::CONTROL) {
+            let mut after = None;
+            // A shard that lacks the predecessor's inherited scope reports another one, which has no keys.
+            while let Some(page) = self.read_lost_key_page(source, predecessor, after).await?
+                && !page.keys.is_empty()
+            {
+                after = self.send_key_page(shard, spawn_key, page).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the hash of the last key of `page`.
+    async fn send_key_page(
+        &self,
+        shard: ShardId,
+        spawn_key: &str,
+        page: KeyPage,
+    ) -> Result<Option<KeyHash>> {
+        let last_hash = page.keys.last().map(|record| record.hash);
+        let inheritance = Box::new(KeyInheritance { spawn_key: spawn_key.to_owned(), page });
+        let body = RequestBody::Shard(shard, ShardRequest::InheritKeys(inheritance));
+        self.client.send_request(ClientRequest::Routed(body)).await?;
+        Ok(last_hash)
+    }
+
+    async fn read_lost_key_page(
+        &self,
+        shard: ShardId,
+        component: ComponentId,
+        after: Option<KeyHash>,
+    ) -> Result<Option<KeyPage>> {
+        match self.inspect(shard, Query::LostKeys { component, after }).await? {
+            Report::LostKeys(page) => Ok(page),
+            report => Err(Error::from_unexpected_response(report)),
+        }
     }
 
     /// `None` if the shard of `component` does not exist, which `bind_name` allows.

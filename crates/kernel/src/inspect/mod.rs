@@ -84,6 +84,10 @@ impl Kernel {
             Query::UsedKeys { component, after } => {
                 Report::UsedKeys(self.read_key_page(component, after))
             }
+            Query::LostKeys { component, after } => {
+                let may_be_lost = component.shard != self.shard || self.is_lost_component(component);
+                Report::LostKeys(may_be_lost.then(|| self.read_key_page(component, after)))
+            }
             // The home of a component has a route only if that exists.
             Query::IsAllocated { component } => Report::IsAllocated(
                 self.get_location(component) != component.shard
