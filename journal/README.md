@@ -189,6 +189,7 @@ open bugs.
 - [Disconnected HTTP watches stayed pending](bugs/abandoned-http-watches.md)
 - [The back-off of one second added up to minutes](bugs/accumulating-backoff.md)
 - [An acknowledged keyed call was refused, and a waiting repeat ran again](bugs/acknowledged-key-is-refused.md)
+- [Lost nodes kept acknowledging after one node was added](bugs/added-node-hides-lease-quorum.md)
 - [Advancing promise chains withheld a proof](bugs/advancing-chains-withhold-proof.md)
 - [Three encodings that were read as something else](bugs/ambiguous-encodings.md)
 - [One argument suspended a component through a marked method](bugs/argument-suspends-marked-method.md)
@@ -360,6 +361,7 @@ open bugs.
 - [A rollback put one owner's field on another's value](bugs/misplaced-fields.md)
 - [Modules of the 0.3 SDK that nodes of release 0.2 deployed](bugs/modules-deployed-under-0-2.md)
 - [A move never ended while its leader could not reach the new node](bugs/move-across-failed-link.md)
+- [A stored key ran again after its component's host was replaced](bugs/moved-keys-lost-with-host.md)
 - [One map of maps blocked `migrate`](bugs/nested-map-blocks-migrate.md)
 - [A new leader repeated a poll until its clock caught up](bugs/new-leader-repeats-polls.md)
 - [A map whose only key is `None` traps after a rollback](bugs/none-key-after-rollback.md)
@@ -440,6 +442,7 @@ open bugs.
 - [A refused override printed success](bugs/refused-overrides.md)
 - [A keyed call failed with "no effect", and then ran](bugs/refused-resend.md)
 - [Replaced founders formed a second cluster](bugs/reinstalled-founders.md)
+- [A recovered shard served although its lost commits had reached an intact one](bugs/relayed-effect-outlives-recovery.md)
 - [A relayed proof overtakes a join that backs off](bugs/relayed-proof-before-join.md)
 - [A relayed proof overtook a watched result](bugs/relayed-proof.md)
 - [Relayed calls committed and were never answered](bugs/relayed-responses.md)
@@ -464,9 +467,13 @@ open bugs.
 - [A repeated `upgrade` or `rollback` took effect twice](bugs/repeated-upgrade.md)
 - [A replaced shard denied a keyed call that had run](bugs/replaced-shard-denies-keyed-call.md)
 - [Tests that the new mechanisms of 0.4 replaced](bugs/replaced-tests-of-0.4.md)
+- [A replacement deleted two tables of the sessions that it kept](bugs/replacement-deletes-session-tables.md)
+- [A replacement judged the recipient of a dead letter by its home](bugs/replacement-judges-recipient-by-home.md)
 - [A keyed call ran again after `replace-shards`](bugs/replacement-loses-keys.md)
 - [A sessionless keyed HTTP call ran again after `replace-shards`](bugs/replacement-loses-sessionless-keys.md)
 - [A dead letter of `replace-shards` could not reach its running recipient](bugs/replacement-refuses-live-recipient.md)
+- [A repeated `deploy` started a second component after its home was replaced](bugs/replacement-repeats-deploy.md)
+- [A replacement rejected the promises of a component that had left the shard](bugs/replacement-voids-moved-promises.md)
 - [Reproductions did not interrupt a restore](bugs/reproductions-ignored-sigint.md)
 - [A request that followed its token's revocation still ran](bugs/request-follows-revocation.md)
 - [A late resend ran again after its key had expired](bugs/resend-after-key-expiry.md)
@@ -557,6 +564,7 @@ open bugs.
 - [One lost disk stopped a group that had demoted a dead voter](bugs/two-voter-disk-loss.md)
 - [A keyed repeat that times out reads as having no effect](bugs/unavailable-shard-denies-key.md)
 - [An unavailable shard stalls a Python client's other sessions](bugs/unavailable-shard-stalls-python.md)
+- [A call that never ran got a result and an event after a replacement](bugs/uncommitted-result-answers-key.md)
 - [A default that could not be computed counted as unchanged](bugs/uncompared-defaults.md)
 - [Two kinds of copy passed for the original directory](bugs/undetected-copies.md)
 - [Nodes that knew no current address never rejoined](bugs/unknown-peer-addresses.md)

@@ -20,5 +20,5 @@ The messages in a stale replica can come from such a batch too. They become dead
 
 **Tests.** `replacement_keeps_committed_outcomes_and_makes_those_of_a_deposed_leader_unknown` and `replacement_omits_the_events_that_are_not_known_to_have_committed`. Both fail without the fix.
 
-**Cost.** One small write in each such batch, with about 5 bytes for each result. If no batch follows within 50 ms, the deletion takes a commit that nothing waits for.
+**Cost.** One small write in each such batch, so events take four writes instead of three, with about 5 bytes for each result. If no batch follows within 50 ms, the deletion takes a commit that nothing waits for.
 A replacement can omit the last few batches of a lagging replica although they had committed.

@@ -237,7 +237,9 @@ impl Kernel {
                 };
                 self.send_comparison(peer, Comparison::Answer { nonce, peer_view });
             }
-            Comparison::Answer { nonce, peer_view } => self.receive_peer_view(peer, nonce, peer_view),
+            Comparison::Answer { nonce, peer_view } => {
+                self.receive_peer_view(peer, nonce, peer_view)
+            }
             Comparison::Loading { nonce, is_replacement } => {
                 let has_stale_state = !self.is_unverified_replacement();
                 // The peer no longer knows its witnesses.

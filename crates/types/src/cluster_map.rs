@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::ModuleHash;
 
 use crate::{
-    ClientId, NodeId, RolloutId, ShardId, TokenId, format::ClusterFormat,
-    recovery::{FormerLeaseGroup, PendingRecovery}, request::RequestError,
+    ClientId, NodeId, RolloutId, ShardId, TokenId,
+    format::ClusterFormat,
+    recovery::{FormerLeaseGroup, PendingRecovery},
+    request::RequestError,
 };
 
 /// Added to the map's version by a forced recovery of the control group. It exceeds all other steps

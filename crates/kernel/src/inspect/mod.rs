@@ -85,7 +85,8 @@ impl Kernel {
                 Report::UsedKeys(self.read_key_page(component, after))
             }
             Query::LostKeys { component, after } => {
-                let may_be_lost = component.shard != self.shard || self.is_lost_component(component);
+                let may_be_lost =
+                    component.shard != self.shard || self.is_lost_component(component);
                 Report::LostKeys(may_be_lost.then(|| self.read_key_page(component, after)))
             }
             // The home of a component has a route only if that exists.

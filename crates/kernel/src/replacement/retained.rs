@@ -104,7 +104,9 @@ impl RetainedRows {
 
     /// Does the same for each table of the class [`ReplacementClass::PerSession`].
     fn retain_session_tables(&mut self, reader: &dyn StateReader) {
-        for table in TABLES.iter().filter(|table| table.replacement_class == ReplacementClass::PerSession) {
+        for table in
+            TABLES.iter().filter(|table| table.replacement_class == ReplacementClass::PerSession)
+        {
             reader.scan(&[table.tag], &[table.tag + 1], &mut |key, _| {
                 if !self.sessions.contains_key(&HolderId::read_from(&mut &key[1..])) {
                     self.edits.insert(key.to_vec(), None);
@@ -115,7 +117,12 @@ impl RetainedRows {
     }
 
     /// An outcome that is pending or `unconfirmed`, or needs references or a shared body, becomes unknown.
-    fn edit_results(&mut self, reader: &dyn StateReader, service_time_us: u64, unconfirmed: &UnconfirmedWrites) {
+    fn edit_results(
+        &mut self,
+        reader: &dyn StateReader,
+        service_time_us: u64,
+        unconfirmed: &UnconfirmedWrites,
+    ) {
         visit_rows(reader, |ResultKey(session, id), mut result| {
             let row = read_row(reader, SessionKey(session))
                 .filter(|row| is_repeatable(&id) && !row.key.starts_with(SINGLE_USE_KEY_PREFIX));

@@ -24,7 +24,10 @@ use crate::{
     identity::{HolderId, Identity, Message, PromiseId, Sender},
     lifecycle::exit_records::ExitBits,
     moves::MoveSignal,
-    ordering::{locations::{Location, LocationReport}, reference_tree::registration::Registration},
+    ordering::{
+        locations::{Location, LocationReport},
+        reference_tree::registration::Registration,
+    },
     promises::{cycles::WaitState, value_cycles::CycleSearch},
     references::{bodies::StoredBody, is_counted, residence::Residence},
     storage::{Key, MAX_PAGE_BYTES, decode, encode, rows::*, schema::*},
@@ -50,12 +53,24 @@ impl Replacements {
     pub fn build(mut survey: Survey, lost_shards: &BTreeSet<ShardId>, unix_time_us: u64) -> Self {
         let rows = lost_shards.iter().map(|shard| (*shard, BTreeMap::new())).collect();
         let (outboxes, routed_components, subscribers) = Default::default();
-        let (mut resolver_locations, known_outcomes) = (survey.surviving_resolvers, survey.known_outcomes);
+        let (mut resolver_locations, known_outcomes) =
+            (survey.surviving_resolvers, survey.known_outcomes);
         // One that waits for another promise may be in a cycle, whose probe is lost.
         resolver_locations.retain(|_, report| matches!(report.location, Location::HeldIn(_)));
-        let mut replacements = Self { rows, outboxes, routed_components, subscribers, resolver_locations, known_outcomes };
+        let mut replacements = Self {
+            rows,
+            outboxes,
+            routed_components,
+            subscribers,
+            resolver_locations,
+            known_outcomes,
+        };
         for (component, routed) in survey.routed_components {
-            replacements.add_routed_component(component, routed, survey.spawn_keys.remove(&component));
+            replacements.add_routed_component(
+                component,
+                routed,
+                survey.spawn_keys.remove(&component),
+            );
         }
         for shard in lost_shards {
             let registration = Registration::new(survey.registration_round + 1);
@@ -133,7 +148,12 @@ impl Replacements {
         self.outboxes.entry((source, destination)).or_default().push(item);
     }
 
-    fn add_routed_component(&mut self, component: ComponentId, routed: RoutedComponent, spawn_key: Option<String>) {
+    fn add_routed_component(
+        &mut self,
+        component: ComponentId,
+        routed: RoutedComponent,
+        spawn_key: Option<String>,
+    ) {
         let (home, holder) = (component.shard, HolderId::from_home(component));
         let create_item = |signal| Item::Move(component, Box::new(signal));
         if let Some(route) = routed.route {
@@ -303,7 +323,8 @@ impl Replacements {
                     Promise { reference_count, exported_count, parent, ..Promise::default() };
                 if promise.shard == shard {
                     row.outcome = self.get_outcome(promise);
-                    let report = self.resolver_locations.get(&promise).filter(|_| row.outcome.is_none());
+                    let report =
+                        self.resolver_locations.get(&promise).filter(|_| row.outcome.is_none());
                     row.wait_state = report.map(|report| WaitState::new(promise, Some(*report)));
                     for subscriber in self
                         .subscribers
@@ -372,7 +393,10 @@ impl Replacements {
     fn detach_message(&self, shard: ShardId, message: Message) -> Box<Message> {
         let is_root = |slot: &Identity| matches!(slot, Identity::Object(_)) && !is_counted(slot);
         let is_intact = is_root(&message.target)
-            && message.target.get_component().is_some_and(|owner| self.is_running_in_survivor(owner))
+            && message
+                .target
+                .get_component()
+                .is_some_and(|owner| self.is_running_in_survivor(owner))
             && message.arguments.slots.iter().all(is_root);
         let intact_parts = is_intact.then(|| (message.target, message.arguments.slots.clone()));
         let mut copy = message.remove_references(shard);

@@ -97,7 +97,9 @@ impl Survey {
             });
             visit_rows(reader, |SpawnKeyKey(holder), key| {
                 let component = holder.to_component(shard);
-                survey.spawn_keys.extend(lost_shards.contains(&component.shard).then_some((component, key)));
+                survey
+                    .spawn_keys
+                    .extend(lost_shards.contains(&component.shard).then_some((component, key)));
             });
             survey.read_counts(shard, reader, lost_shards);
             survey.read_charges(shard, reader);
@@ -121,10 +123,12 @@ impl Survey {
             readers,
             moves,
             |MisplacedResolver { resolver, actual, .. }| {
-                let (promise, report) = (resolver.promise, LocationReport::from_stored(resolver, actual));
+                let (promise, report) =
+                    (resolver.promise, LocationReport::from_stored(resolver, actual));
                 if !lost_shards.contains(&promise.shard) {
                     survey.lost_reports.push((promise, report));
-                } else if !matches!(actual, Location::HeldIn(shard) if lost_shards.contains(&shard)) {
+                } else if !matches!(actual, Location::HeldIn(shard) if lost_shards.contains(&shard))
+                {
                     survey.surviving_resolvers.insert(promise, report);
                 }
             },
@@ -159,7 +163,12 @@ impl Survey {
         }
     }
 
-    fn read_counts(&mut self, shard: ShardId, reader: &dyn StateReader, lost_shards: &BTreeSet<ShardId>) {
+    fn read_counts(
+        &mut self,
+        shard: ShardId,
+        reader: &dyn StateReader,
+        lost_shards: &BTreeSet<ShardId>,
+    ) {
         visit_rows(reader, |EntryKey(holder, name), row| {
             let object = ObjectId { owner: holder.to_component(shard), name };
             self.add_holding(Identity::Object(object), shard, row.exported_count, None);
@@ -235,7 +244,8 @@ impl Survey {
                     let object = Identity::Object(ObjectId { owner: page.component, name: *name });
                     self.add_holding(object, destination, entry.exported_count, None);
                 } else if let Row::Header(header) = row {
-                    self.spawn_keys.extend(header.spawn_key.clone().map(|key| (page.component, key)));
+                    self.spawn_keys
+                        .extend(header.spawn_key.clone().map(|key| (page.component, key)));
                 }
             }
         }

@@ -54,7 +54,8 @@ impl Table {
             "the key of a table of the class PerSession must begin with a HolderId"
         );
         assert!(
-            K::TAG > DeadLetterKey::TAG || matches!(K::REPLACEMENT_CLASS, ReplacementClass::Deleted),
+            K::TAG > DeadLetterKey::TAG
+                || matches!(K::REPLACEMENT_CLASS, ReplacementClass::Deleted),
             "a replacement deletes every table before the dead letters"
         );
         Self {

@@ -80,10 +80,16 @@ fn promise_from_a_lost_former_host_gets_the_outcome_that_its_intact_resolver_giv
 
 #[test]
 fn rejected_result_of_a_one_way_message_in_a_lost_former_host_leaves_one_dead_letter() {
-    for (method, is_early) in [("reject", false), ("reject", true), ("commit", false), ("commit", true)] {
+    for (method, is_early) in
+        [("reject", false), ("reject", true), ("commit", false), ("commit", true)]
+    {
         let mut client = Client::new(3);
         let Spawned { root, admin } = spawn_decider(&mut client);
-        client.run_command(Command::Send { target: root.0, method: "defer".into(), arguments: Value::null() });
+        client.run_command(Command::Send {
+            target: root.0,
+            method: "defer".into(),
+            arguments: Value::null(),
+        });
         client.run_until_idle();
         client.move_component(admin, 2).unwrap();
         force_third_shard(&mut client);
@@ -96,7 +102,11 @@ fn rejected_result_of_a_one_way_message_in_a_lost_former_host_leaves_one_dead_le
         }
         client.run_until_idle();
         let letters = [client.list_dead_letters(root), list_lost_messages(&mut client)].concat();
-        assert_eq!(letters.len(), usize::from(method == "reject"), "method={method} is_early={is_early}");
+        assert_eq!(
+            letters.len(),
+            usize::from(method == "reject"),
+            "method={method} is_early={is_early}"
+        );
         assert!(!client.audit_state().table_row_counts.contains_key("one_way_results"));
     }
 }
@@ -122,7 +132,8 @@ fn lost_message_can_be_redelivered_if_and_only_if_the_host_of_its_recipient_is_i
         let holder = ComponentId { shard: ShardId(3), epoch: Epoch(0), counter: 0 };
         let import = SessionOperation::Import(Capability::Admin(holder));
         let Response::Imported(admin) = client.run_operation(import) else { panic!("no Admin") };
-        let outcome = client.try_call(Slot(admin), REDELIVER_DEAD_LETTER, DeadLetterArguments { sequence });
+        let outcome =
+            client.try_call(Slot(admin), REDELIVER_DEAD_LETTER, DeadLetterArguments { sequence });
         assert_eq!(outcome.is_ok(), host == 2, "outcome={outcome:?}");
         if host == 2 {
             client.run_until_idle();
@@ -146,7 +157,8 @@ fn replaced_home_knows_the_spawn_keys_of_surviving_components() {
     force_third_shard(&mut client);
     replace_shard(&mut client);
 
-    let Err(Rejection { reason: Reason::Failed { error }, .. }) = try_spawn(&mut client, "moved") else {
+    let Err(Rejection { reason: Reason::Failed { error }, .. }) = try_spawn(&mut client, "moved")
+    else {
         panic!("the repeated spawn was not refused");
     };
     assert_eq!(from_value::<ServiceError>(&error), ServiceError::Cancelled);

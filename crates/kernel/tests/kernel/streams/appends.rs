@@ -201,7 +201,7 @@ fn only_an_operator_reads_or_confirms() {
 
 /// A component pays for no other shard, however many there are, and whether or not they respond.
 #[test]
-fn events_of_one_batch_take_three_writes_and_no_frame() {
+fn events_of_one_batch_take_four_writes_and_no_frame() {
     let mut client = Client::new(80);
     let root = spawn_producer(&mut client, 1).root;
     append_trades(&mut client, root, &[0]);
@@ -214,6 +214,6 @@ fn events_of_one_batch_take_three_writes_and_no_frame() {
         client.traffic
     });
     println!("empty={empty:?} full={full:?}");
-    assert_eq!((full.write_count - empty.write_count, full.frame_count), (3, 0));
+    assert_eq!((full.write_count - empty.write_count, full.frame_count), (4, 0));
     assert!(full.write_bytes - empty.write_bytes < 100 * 64);
 }

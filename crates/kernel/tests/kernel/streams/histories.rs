@@ -184,7 +184,10 @@ fn replacement_omits_the_events_that_are_not_known_to_have_committed() {
     }
     let deposed_state = client.fork_deposed_leader(1);
     client.next_sequence -= 2;
-    assert_eq!(read_stream_end(&StateHandle(deposed_state.clone())).sequence, confirmed_end.sequence + 2);
+    assert_eq!(
+        read_stream_end(&StateHandle(deposed_state.clone())).sequence,
+        confirmed_end.sequence + 2
+    );
     client.move_component(producer.admin, 2).unwrap();
     client.force_recovery(1, deposed_state);
     replace_shard(&mut client);
