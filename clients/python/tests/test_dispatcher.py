@@ -1,5 +1,6 @@
 """The resend rules that a real cluster triggers only by chance."""
 
+from vatwork._chains import Chain
 from vatwork._dispatcher import (
     FETCH_INTERVAL_S,
     MAX_IN_FLIGHT_COUNT,
@@ -119,3 +120,40 @@ def test_response_on_a_previous_stream_brings_the_fetch_forward():
     deliver_response(dispatcher, 0, request_id=1, accepted={})
     dispatcher.handle_misdirected_response(0)
     assert take_attempts(dispatcher, FETCH_INTERVAL_S / 10)
+
+
+def add_message(dispatcher, trace, lane=1, **fields):
+    command_id = {"key": str(trace)} if fields.get("is_keyed") else {"sequence": trace}
+    request = Request(session={"submit": {"id": command_id, "trace": trace}})
+    dispatcher.add_submission(Submission(request, shard=1, lane=lane, trace=trace, **fields))
+
+
+def take_predecessors(dispatcher, now):
+    """Returns the trace, the predecessor's trace and `follows_refusal` of each request."""
+    operations = (request.session for request in dispatcher.take_requests(now))
+    return [
+        (operation.submit.trace, operation.predecessor_trace, operation.follows_refusal)
+        for operation in operations
+    ]
+
+
+def test_command_names_the_keyed_message_ahead_of_it_and_follows_its_refusal():
+    dispatcher, chain = Dispatcher(), Chain()
+    for trace in (1, 2, 3):
+        add_message(dispatcher, trace, is_keyed=trace < 3, chain=chain)
+    assert take_predecessors(dispatcher, 0) == [(1, 0, False), (2, 1, False), (3, 2, False)]
+    deliver_response(dispatcher, 0, request_id=1, refused={"invalid": "unknown name"})
+    deliver_response(dispatcher, 0, request_id=2, refused={"out_of_sequence_expected": 1})
+    assert take_predecessors(dispatcher, 1) == [(2, 0, True), (3, 2, True)]
+
+
+def test_exclusive_message_is_sent_between_the_acknowledgements_of_its_neighbours():
+    for lane in (1, SpecialLane.SESSION):
+        dispatcher = Dispatcher()
+        add_message(dispatcher, 1)
+        add_message(dispatcher, 2, lane, is_keyed=True, is_exclusive=True)
+        add_message(dispatcher, 3)
+        for trace in (1, 2, 3):
+            attempts = take_predecessors(dispatcher, 0) + take_predecessors(dispatcher, 0)
+            assert attempts == [(trace, 0, False)]
+            deliver_response(dispatcher, 0, request_id=trace, accepted={})

@@ -7,7 +7,7 @@ use std::{
     num::NonZeroU32,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -22,11 +22,24 @@ const MIN_PRUNED_TARGET_COUNT: usize = 64;
 pub(crate) struct ChainStatus {
     is_refused: AtomicBool,
     is_read: AtomicBool,
+    /// The dispatcher's serial number of the first message that the cluster has refused, or 0.
+    refused_serial_number: AtomicU64,
 }
 
 impl ChainStatus {
     pub fn record_refusal(&self) {
         self.is_refused.store(true, SeqCst);
+    }
+
+    /// Only the dispatcher calls this.
+    pub fn record_refused_request(&self, serial_number: u64) {
+        if !self.has_refusal_before(serial_number) {
+            self.refused_serial_number.store(serial_number, SeqCst);
+        }
+    }
+
+    pub fn has_refusal_before(&self, serial_number: u64) -> bool {
+        (1..serial_number).contains(&self.refused_serial_number.load(SeqCst))
     }
 
     pub fn record_read(&self) {
@@ -42,6 +55,7 @@ fn is_open(status: &mut Arc<ChainStatus>) -> bool {
 
 #[derive(Default)]
 struct TargetChains {
+    /// 0 until the chain has a numbered message.
     start: u64,
     sent: Arc<ChainStatus>,
     /// Of the messages that the client has refused.
@@ -66,19 +80,23 @@ impl Chains {
         self.targets.entry(get_order_group(target)).or_default()
     }
 
-    /// Adds the message with `sequence` to a chain, and returns that chain's start. `None` if the client must refuse it.
+    /// Adds a message to a chain, and returns that chain's start. `None` if the client must refuse it. A keyed message
+    /// has no `sequence`.
     pub fn add_message(
         &mut self,
         target: LocalName,
-        sequence: u64,
+        sequence: Option<u64>,
     ) -> Option<(u64, Arc<ChainStatus>)> {
         let chains = self.get_target(target);
         if is_open(&mut chains.unsent) {
             return None;
         }
         if !is_open(&mut chains.sent) {
-            chains.start = sequence;
+            chains.start = 0;
             restart_chain(&mut chains.sent);
+        }
+        if chains.start == 0 {
+            chains.start = sequence.unwrap_or(0);
         }
         Some((chains.start, chains.sent.clone()))
     }

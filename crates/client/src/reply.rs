@@ -155,6 +155,12 @@ impl ReplySender {
         });
     }
 
+    /// The chain of a message that is not known to be saved.
+    pub fn find_chain(&self) -> Option<Arc<ChainStatus>> {
+        let state = self.0.as_ref()?.state.lock();
+        state.chain.clone().filter(|_| !state.is_acknowledged)
+    }
+
     /// Like [`Self::send_result`], but the stored result is not discarded before that is called too.
     pub fn send_early_error(&self, error: Error) {
         let Some(reply) = &self.0 else { return };

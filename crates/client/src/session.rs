@@ -362,8 +362,8 @@ impl Session {
         self.0.unread_refusals.take_error().map_or(Ok(()), Err)
     }
 
-    /// Submits a command made of raw names. With an idempotency `key`, it has no sequence number
-    /// and no order. The names in the outcome stay held until [`Self::release`]. A command without
+    /// Submits a command made of raw names. With an idempotency `key`, it has no sequence number,
+    /// and a message still keeps its order. The names in the outcome stay held until [`Self::release`]. A command without
     /// an outcome yields `null`.
     pub fn submit_raw_command(&self, key: Option<String>, command: Command) -> Pending<Outcome> {
         self.submit_command(key, Ok(command), pending::decode_raw_outcome)
@@ -375,7 +375,8 @@ impl Session {
     }
 
     /// Like [`Self::submit_raw_command`]. The session supplies `options.process`, and
-    /// `options.key_deadline` and `options.submission_time_us` if they are 0.
+    /// `options.key_deadline` and `options.submission_time_us` if they are 0. A keyed message with
+    /// `options.is_sequential` is independent of the unanswered ones.
     pub fn submit_raw_command_with(
         &self,
         options: RequestOptions,
@@ -404,7 +405,8 @@ impl Session {
         // A barrier is no message of the application, so it has no window, and its refusal stops nothing.
         let target =
             command.as_ref().ok().and_then(Command::get_target).filter(|_| !options.is_barrier);
-        let chained_target = target.filter(|_| key.is_none() && !self.0.windows.sheds_load());
+        let is_ordered = key.is_none() || !options.is_sequential;
+        let chained_target = target.filter(|_| is_ordered && !self.0.windows.sheds_load());
         let is_message = target.is_some() || command.is_err();
         let unread_refusals = is_message.then(|| self.0.unread_refusals.clone());
         let admit_command = |command| {
@@ -417,9 +419,20 @@ impl Session {
             Err(error) => return self.refuse_command(chained_target, is_message, error, decoder),
         };
         let trace = crate::generate_trace();
+        let mut next_sequence = self.0.next_sequence.lock();
+        let sequence = *next_sequence;
+        let chain = chained_target.map(|target| {
+            self.0.chains.lock().add_message(target, key.is_none().then_some(sequence))
+        });
+        if let Some(None) = chain {
+            let error = RequestError::PredecessorRefused.into();
+            return self.refuse_command(chained_target, is_message, error, decoder);
+        }
+        let (chain_start, chain) = chain.flatten().unzip();
+        let options = RequestOptions { chain_start: chain_start.unwrap_or(0), ..options };
         if let Some(key) = key {
             let (id, reply) =
-                (CommandId::Key(key), Reply::with_refusal_tracking(None, unread_refusals, None));
+                (CommandId::Key(key), Reply::with_refusal_tracking(None, unread_refusals, chain));
             let key_deadline = match options.key_deadline {
                 0 => self.get_key_deadline(),
                 deadline => deadline,
@@ -436,15 +449,6 @@ impl Session {
             );
             return Pending::new(self, reply, decoder).with_identity(None, trace);
         }
-        let mut next_sequence = self.0.next_sequence.lock();
-        let sequence = *next_sequence;
-        let chain = chained_target.map(|target| self.0.chains.lock().add_message(target, sequence));
-        if let Some(None) = chain {
-            let error = RequestError::PredecessorRefused.into();
-            return self.refuse_command(chained_target, is_message, error, decoder);
-        }
-        let (chain_start, chain) = chain.flatten().unzip();
-        let options = RequestOptions { chain_start: chain_start.unwrap_or(0), ..options };
         *next_sequence += 1;
         self.0.has_numbered_commands.store(true, Relaxed);
         let is_automatic = self.0.cleanup == Cleanup::Automatic;

@@ -88,7 +88,8 @@ pub struct RequestOptions {
     /// keyed command's result has returned, since other processes may hold those.
     pub keeps_shared_names: bool,
     /// A numbered command needs only this one to be admitted before it, or none if it is 0. Without
-    /// it, the command needs all earlier ones. See [`get_order_group`].
+    /// it, the command needs all earlier ones. See [`get_order_group`]. A keyed command needs it too, and
+    /// without it has no order.
     pub predecessor: Option<u64>,
     /// From this service time on, a keyed command without a stored result is refused as
     /// `NoStoredResult`, because an earlier attempt's result may have expired. Every attempt of one
@@ -101,7 +102,7 @@ pub struct RequestOptions {
     /// How long before its `key_deadline` was issued the request may have been made, in microseconds.
     /// It is also refused if its key may have expired in that time. Only the gateway sets this.
     pub request_age_us: u64,
-    /// The sequence number of the first message of this one's chain, or 0 if it is independent. Once a message is
+    /// The sequence number of the first numbered message of this one's chain, or 0 if it has none. Once a message is
     /// refused for good, the later ones of its chain get `PredecessorRefused`. A chain stays within one order group, and
     /// its messages must be admitted in order. The group has one chain at a time.
     pub chain_start: u64,
@@ -124,6 +125,11 @@ pub struct RequestOptions {
     /// A `Call` to an object runs no method. It returns `null` once the session's earlier messages to that component
     /// have been delivered.
     pub is_barrier: bool,
+    /// The trace ID of the unacknowledged keyed message that directly precedes this command in its order group. Unless
+    /// the leader has admitted that one with a `predecessor`, the command gets `OutOfSequence`.
+    pub predecessor_trace: Option<TraceId>,
+    /// An earlier message of this one's chain was refused. Unless it has a stored result, it gets `PredecessorRefused`.
+    pub follows_refusal: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

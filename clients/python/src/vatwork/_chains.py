@@ -3,22 +3,17 @@
 The shard refuses the rest of a chain of messages. See `chain_start` in docs/grpc.md.
 """
 
+import math
 from dataclasses import dataclass
 
 
-@dataclass(slots=True)
+@dataclass(eq=False, slots=True)
 class Chain:
-    """The current chain of one order group. Only the driver's thread changes `start`."""
+    """Consecutive messages to one order group. Application threads only set `is_read`."""
 
     start: int = 0
-    refused_start: int = 0
-    """The start of the latest chain of which the application has read a refusal."""
-
-    def add_message(self, sequence: int, refused_start: int) -> int:
-        """Returns its chain's start. `refused_start` is from when the application submitted it."""
-        if refused_start == self.start:
-            self.start = sequence
-        return self.start
-
-    def record_read(self, chain_start: int) -> None:
-        self.refused_start = max(self.refused_start, chain_start)
+    """The sequence number of the first numbered message, or 0."""
+    refused_serial_number: float = math.inf
+    """Of the first message that the cluster has refused."""
+    is_read: bool = False
+    """The application has read a refusal, so its next message begins another chain."""

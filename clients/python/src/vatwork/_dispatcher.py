@@ -5,6 +5,9 @@ nothing: the cluster answers a repeated request with the stored response.
 
 Each target of a session has a lane, and the lanes take turns, so a call never waits for another
 target's. A lane sends in submission order, and resends from its oldest request.
+
+A keyed message has no sequence number, so the next command of its lane names its trace ID. Where
+one name cannot express the order, the later command waits for the acknowledgement instead.
 """
 
 import itertools
@@ -123,6 +126,9 @@ class Submission:
     """Called with the target's host if the acknowledgement names another shard."""
     permit: Permit | None = None
     chain: Chain | None = None
+    is_keyed: bool = False
+    is_exclusive: bool = False
+    """It is the only request of its lane in flight. In `SESSION`, it is the only command."""
     save_status: SaveStatus | None = None
     """Of a command's session."""
     unread_refusals: UnreadRefusals | None = None
@@ -148,7 +154,7 @@ class Submission:
             if refusals := self.unread_refusals:
                 refusals.record_read(self)
             if self.chain and not self.is_acknowledged:
-                self.chain.record_read(self.request.session.chain_start)
+                self.chain.is_read = True
             raise copy_error(self.outcome)
         assert self.outcome is not None
         return self.outcome
@@ -172,6 +178,8 @@ class Submission:
         )
 
     def set_error(self, error: errors.VatworkError) -> None:
+        if (chain := self.chain) and not self.is_acknowledged:
+            chain.refused_serial_number = min(chain.refused_serial_number, self.serial_number)
         if self.save_status and not self.is_acknowledged:
             if isinstance(error, SESSION_ENDING_ERRORS):
                 self.save_status.error = error
@@ -195,6 +203,18 @@ class Lane:
         oldest = next(iter(self.unacknowledged.values()), submission)
         return oldest.serial_number < submission.serial_number
 
+    def excludes_submission(self, submission: Submission, is_exclusive: bool) -> bool:
+        """Whether an attempt precedes `submission`, and either of the two is exclusive."""
+        oldest = next(iter(self.unacknowledged.values()), submission)
+        is_earlier = oldest.serial_number < submission.serial_number
+        return is_earlier and (is_exclusive or oldest.is_exclusive)
+
+    def has_earlier_keyed_attempt(self, submission: Submission) -> bool:
+        return any(
+            other.is_keyed and other.serial_number < submission.serial_number
+            for other in self.unacknowledged.values()
+        )
+
 
 @dataclass
 class RequestQueue:
@@ -211,6 +231,8 @@ class RequestQueue:
     """The current node has reset the route since the last response, so its link is not slow."""
     announced_leader: int = 0
     """The leader that the latest reset has named, or 0."""
+    last_withdrawal: Response | None = None
+    """The refusal of the last keyed message that was withdrawn."""
 
     def add_submission(self, submission: Submission) -> None:
         if submission.lane not in self.lanes:
@@ -231,10 +253,18 @@ class RequestQueue:
                 for key, other in self.lanes.items()
                 if key is not SpecialLane.IMPORTS
             )
-        keys = self.lanes if head.lane is SpecialLane.SESSION else (SpecialLane.SESSION,)
-        for key in keys:
+        if lane.excludes_submission(head, head.is_exclusive):
+            return False
+        is_session_ordered = head.lane is SpecialLane.SESSION
+        for key in self.lanes if is_session_ordered else (SpecialLane.SESSION,):
             other = self.lanes.get(key)
-            if other and key not in UNORDERED_LANES and other.has_earlier_unsent(head):
+            if not other or other is lane or key in UNORDERED_LANES:
+                continue
+            if (
+                other.has_earlier_unsent(head)
+                or other.excludes_submission(head, is_session_ordered and head.is_exclusive)
+                or (is_session_ordered and other.has_earlier_keyed_attempt(head))
+            ):
                 return False
         return head.permit is None or head.permit.can_send(now, own_count)
 
@@ -338,6 +368,8 @@ class Dispatcher:
         submission.attempt_count += 1
         submission.request.request_id = request_id = next(self._request_ids)
         self._queues_by_request_id[request_id] = (queue, submission)
+        if submission.lane is not SpecialLane.FETCHES:
+            state_predecessors(submission, lane)
         lane.unacknowledged[request_id] = submission
         queue.in_flight_count += 1
         if queue.ack_deadline == math.inf:
@@ -378,7 +410,13 @@ class Dispatcher:
         if permit and lane and refusal_kind in OVERLOAD_REFUSAL_KINDS:
             overload = convert_overload(response.refused)
             permit.report_overload(now, overload, len(lane.unacknowledged))
-        if refusal_kind in RESEND_REFUSAL_KINDS and not submission.can_be_withdrawn():
+        is_withdrawn = refusal_kind in RESEND_REFUSAL_KINDS and submission.can_be_withdrawn()
+        if is_withdrawn and refusal_kind in OVERLOAD_REFUSAL_KINDS:
+            queue.last_withdrawal = response
+        elif is_withdrawn and queue.last_withdrawal is not None:
+            # It has followed a withdrawn message, and could not be withdrawn after a resend.
+            response = queue.last_withdrawal
+        elif refusal_kind in RESEND_REFUSAL_KINDS:
             delay_s = response.refused.overloaded_retry_after_ms / 1000 or RESET_DELAY_S
             # An accepted command is fetched again at the queue's `fetch_time`.
             if lane:
@@ -402,6 +440,17 @@ class Dispatcher:
             submission.on_answer()
             submission.on_answer = ignore_event
         publish_response(submission, response)
+
+
+def state_predecessors(submission: Submission, lane: Lane) -> None:
+    """Sets the fields that differ between attempts. `submission` is about to be sent in `lane`."""
+    previous = next(reversed(lane.unacknowledged.values()), None)
+    if previous and previous.is_keyed:
+        submission.request.session.predecessor_trace = previous.trace
+    elif submission.attempt_count > 1 and isinstance(submission.lane, int):
+        submission.request.session.ClearField("predecessor_trace")
+    if submission.chain and submission.chain.refused_serial_number < submission.serial_number:
+        submission.request.session.follows_refusal = True
 
 
 def create_fetch(request: Request, fingerprint: int) -> Request:

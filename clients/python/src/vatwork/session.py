@@ -255,12 +255,12 @@ class Session:
         invocation.method = method
         body_bytes = _codec.encode_value(self, arguments, invocation.arguments)
         # A name without an order group, such as a promise, may reach any component.
-        is_session_ordered = order_group == 0 and idempotency_key is None
-        lane = SpecialLane.SESSION if is_session_ordered else order_group
+        lane = order_group or SpecialLane.SESSION
         permit = window.issue_permit(time.monotonic(), body_bytes)
-        is_chained = idempotency_key is None and not window.sheds_load
-        chain = self._chains.setdefault(order_group, Chain()) if is_chained else None
-        return self._submit_request(request, lane, idempotency_key, permit, chain, on_remote_host)
+        chained_group = None if window.sheds_load else order_group
+        return self._submit_request(
+            request, lane, idempotency_key, permit, chained_group, on_remote_host
+        )
 
     def _submit_barrier(self, target: Reference) -> Pending:
         """The result is ready once the earlier messages to `target`'s owner have been delivered."""
@@ -284,20 +284,31 @@ class Session:
         request = Request(session=SessionRequest(submit=command))
         return self._submit_request(request, lane, None, None, None)
 
-    def _number_command(self, submission: Submission, refused_start: int) -> None:
+    def _order_command(
+        self, submission: Submission, chained_group: int | None, read_chain: Chain | None
+    ) -> None:
+        """`read_chain` is the group's chain, if the application had read its refusal."""
         operation, lane = submission.request.session, submission.lane
+        if chained_group is not None:
+            if self._chains.get(chained_group) is read_chain:
+                self._chains[chained_group] = Chain()
+            submission.chain = chain = self._chains[chained_group]
+            if not (chain.start or submission.is_keyed):
+                chain.start = self._next_sequence
+            operation.chain_start = chain.start
+        if isinstance(lane, int):
+            operation.predecessor = self._group_sequences.get(lane, self._session_sequence)
+        elif lane is not SpecialLane.SESSION:
+            operation.predecessor = 0
+        if submission.is_keyed:
+            return
         operation.submit.id.sequence = sequence = self._next_sequence
         self._next_sequence += 1
         self._unanswered_sequences[sequence] = submission
-        if submission.chain:
-            operation.chain_start = submission.chain.add_message(sequence, refused_start)
         if lane is SpecialLane.SESSION:
             self._session_sequence, self._group_sequences = sequence, {}
         elif isinstance(lane, int):
-            operation.predecessor = self._group_sequences.get(lane, self._session_sequence)
             self._group_sequences[lane] = sequence
-        else:
-            operation.predecessor = 0
 
     def _submit_request(
         self,
@@ -305,7 +316,7 @@ class Session:
         lane: LaneKey,
         idempotency_key: str | None,
         permit: Permit | None,
-        chain: Chain | None,
+        chained_group: int | None,
         on_remote_host: Callable[[int], None] | None = None,
     ) -> Pending:
         operation = request.session
@@ -319,7 +330,7 @@ class Session:
             queue_key=self._queue_key,
             lane=lane,
             permit=permit,
-            chain=chain,
+            is_keyed=idempotency_key is not None,
             trace=trace,
             on_remote_host=on_remote_host,
         )
@@ -331,15 +342,19 @@ class Session:
             self._has_numbered_commands = True
         # Processes that make only keyed calls can share the session.
         operation.process = self._process if self._has_numbered_commands else 0
+        chain = None if chained_group is None else self._chains.get(chained_group)
+        read_chain = chain if chain and chain.is_read else None
+        submission.on_enqueue = lambda: self._order_command(submission, chained_group, read_chain)
         if idempotency_key is None:
-            refused_start = chain.refused_start if chain else 0
-            submission.on_enqueue = lambda: self._number_command(submission, refused_start)
             submission.on_answer = lambda: self._record_answer(command_id.sequence)
         else:
             command_id.key, operation.key_deadline = idempotency_key, self._key_deadline
             operation.submission_time_us = time.time_ns() // 1000
             if self._key_check is not None and self._key_check.other_shards:
                 operation.key_check.CopyFrom(self._key_check)
+            # The node forwards later requests while it checks a key, and a promise may reach any
+            # component.
+            submission.is_exclusive = operation.HasField("key_check") or lane is SpecialLane.SESSION
         self._driver.submit_request(submission)
         decode_response = functools.partial(_codec.decode_outcome, self)
         return Pending(submission, decode_response, self._driver.timeout_s)

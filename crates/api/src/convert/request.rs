@@ -135,6 +135,8 @@ fn encode_session_request(
         chain_start: options.chain_start,
         follows_moves: options.follows_moves,
         is_barrier: options.is_barrier,
+        predecessor_trace: options.predecessor_trace.map(|trace| trace.0),
+        follows_refusal: options.follows_refusal,
         target_overload: 0,
     })
 }

@@ -97,6 +97,8 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             key_deadline: request.key_deadline,
             follows_moves: request.follows_moves,
             is_barrier: request.is_barrier,
+            predecessor_trace: request.predecessor_trace.map(TraceId),
+            follows_refusal: request.follows_refusal,
             keeps_shared_names: request.keeps_shared_names,
         };
         let key_check = request.key_check.map(|check| {

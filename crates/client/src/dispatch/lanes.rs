@@ -3,6 +3,9 @@
 //! Each target has a lane, and the lanes take turns, so a call never waits for another target's.
 //! A lane sends in submission order and resends from its oldest request. Each numbered command names
 //! its predecessor, so the kernel keeps that order whichever attempts are lost or delayed.
+//!
+//! A keyed message has no number, so the next command of its lane names its trace ID. Where one name
+//! cannot express the order, the later command waits for the acknowledgement instead.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -10,6 +13,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use vatwork_api::ClientRequest;
 use vatwork_types::{
+    TraceId,
     overload::MAX_QUEUE_DELAY,
     request::{RequestBody, ShardRequest},
     session::{Command, CommandId, SessionOperation, get_order_group},
@@ -46,8 +50,10 @@ impl LaneKey {
     /// Without `orders_by_target`, the session's numbered commands keep one order.
     pub fn from_request(request: &ClientRequest, timing: Timing, orders_by_target: bool) -> Self {
         use SessionOperation::{Close, DiscardResults, Fetch, Submit, TakeOver};
-        let ClientRequest::Routed(RequestBody::Shard(_, ShardRequest::Session { operation, .. })) =
-            request
+        let ClientRequest::Routed(RequestBody::Shard(
+            _,
+            ShardRequest::Session { operation, options, .. },
+        )) = request
         else {
             return Self::Unordered;
         };
@@ -55,9 +61,11 @@ impl LaneKey {
         match (timing, operation) {
             (Timing::AfterAcks, _) => Self::AfterAcks,
             (Timing::WithNextRequest { .. }, _) => Self::Lazy,
-            (_, Submit { id: CommandId::Key(_), command, .. }) => {
-                Self::Target(find_group(command).map_or(0, u32::from))
-            }
+            (_, Submit { id: CommandId::Key(_), command, .. }) => match find_group(command) {
+                Some(group) => Self::Target(group.into()),
+                None if command.get_target().is_some() && !options.is_sequential => Self::Session,
+                None => Self::Target(0),
+            },
             (_, Submit { command, .. }) if orders_by_target => match find_group(command) {
                 Some(group) => Self::Target(group.into()),
                 None if command.get_target().is_some() => Self::Session,
@@ -73,10 +81,26 @@ impl LaneKey {
     }
 }
 
+/// A message that has an idempotency key, and keeps its order.
+#[derive(Clone, Copy)]
+pub(super) struct KeyedMessage {
+    pub trace: TraceId,
+    /// It is the only request of its lane in flight. In the lane `Session`, it is the only command.
+    pub is_exclusive: bool,
+}
+
+/// What an attempt must follow.
+pub(super) struct Predecessors {
+    /// 0 if there is none.
+    pub sequence: u64,
+    pub trace: Option<TraceId>,
+}
+
 struct Attempt {
     serial_number: u64,
     /// The sequence number of this command, or else of the last numbered one ahead of it.
     last_sequence: u64,
+    keyed_message: Option<KeyedMessage>,
     size: usize,
     sent_at: Instant,
 }
@@ -87,6 +111,8 @@ struct Lane {
     unsent: VecDeque<u64>,
     in_flight: VecDeque<Attempt>,
     in_flight_bytes: usize,
+    /// The number of keyed messages in `in_flight`.
+    keyed_count: usize,
     /// Nothing is sent before this time.
     resume_at: Option<Instant>,
     /// Whether the lane is in `turns` or `blocked`.
@@ -103,6 +129,23 @@ impl Lane {
         let (Ok(index) | Err(index)) = self.find_attempt(serial_number);
         index.checked_sub(1).map_or(0, |index| self.in_flight[index].last_sequence)
     }
+
+    fn iter_earlier_attempts(&self, serial_number: u64) -> impl Iterator<Item = &Attempt> {
+        self.in_flight.iter().take_while(move |attempt| attempt.serial_number < serial_number)
+    }
+
+    /// Whether a request in flight precedes `serial_number`, and it or that later request `is_exclusive`.
+    fn excludes_request(&self, serial_number: u64, is_exclusive: bool) -> bool {
+        self.iter_earlier_attempts(serial_number).next().is_some_and(|attempt| {
+            is_exclusive || attempt.keyed_message.is_some_and(|message| message.is_exclusive)
+        })
+    }
+
+    fn has_earlier_keyed_message(&self, serial_number: u64) -> bool {
+        self.keyed_count > 0
+            && (self.iter_earlier_attempts(serial_number))
+                .any(|attempt| attempt.keyed_message.is_some())
+    }
 }
 
 /// A request that [`Lanes::pop_request`] offers.
@@ -118,6 +161,7 @@ pub(super) struct Candidate {
 pub(super) enum Readiness {
     Ready {
         sequence: Option<u64>,
+        keyed_message: Option<KeyedMessage>,
         size: usize,
     },
     Blocked,
@@ -154,9 +198,9 @@ impl Lanes {
         self.lanes.get(&key).map_or(0, |lane| lane.in_flight.len())
     }
 
-    /// The serial numbers of the unacknowledged requests in the lanes of targets.
+    /// The serial numbers of the unacknowledged requests in the lanes of commands.
     pub fn iter_command_numbers(&self) -> impl Iterator<Item = u64> {
-        let lanes = self.lanes.iter().filter(|(key, _)| matches!(key, LaneKey::Target(_)));
+        let lanes = self.lanes.iter().filter(|(key, _)| matches!(key, LaneKey::Target(_) | LaneKey::Session));
         lanes.flat_map(|(_, lane)| {
             lane.in_flight
                 .iter()
@@ -194,13 +238,13 @@ impl Lanes {
         self.has_sent_in_round = false;
     }
 
-    /// Puts the next request that may be sent in flight. Returns its serial number, and the
-    /// sequence number that it must follow.
+    /// Puts the next request that may be sent in flight. Returns its serial number, and what it
+    /// must follow.
     pub fn pop_request(
         &mut self,
         now: Instant,
         mut check_request: impl FnMut(Candidate) -> Readiness,
-    ) -> Option<(u64, u64)> {
+    ) -> Option<(u64, Predecessors)> {
         while self.has_capacity(0, 0)
             && let Some(key) = self.turns.pop_front()
         {
@@ -209,11 +253,11 @@ impl Lanes {
             let has_company = self.has_sent_in_round;
             let readiness =
                 match check_request(Candidate { serial_number, in_flight_count, has_company }) {
-                    Readiness::Ready { .. } if !self.can_send(now, key, lane) => Readiness::Blocked,
+                    Readiness::Ready { keyed_message, .. } if !self.can_send(now, key, lane, keyed_message) => Readiness::Blocked,
                     readiness => readiness,
                 };
             let attempt = match readiness {
-                Readiness::Ready { sequence, size } => Some((sequence, size)),
+                Readiness::Ready { sequence, keyed_message, size } => Some((sequence, keyed_message, size)),
                 Readiness::Finished => None,
                 Readiness::Blocked => {
                     self.get_lane_mut(key).resume_at.take_if(|time| *time <= now);
@@ -221,11 +265,11 @@ impl Lanes {
                     continue;
                 }
             };
-            let predecessor =
-                attempt.map(|(sequence, size)| self.start_attempt(now, key, sequence, size));
+            let predecessors =
+                attempt.map(|(sequence, keyed_message, size)| self.start_attempt(now, key, sequence, keyed_message, size));
             self.advance_lane(key);
-            if let Some(predecessor) = predecessor {
-                return Some((serial_number, predecessor));
+            if let Some(predecessors) = predecessors {
+                return Some((serial_number, predecessors));
             }
         }
         None
@@ -240,15 +284,21 @@ impl Lanes {
             && self.in_flight_bytes + own_bytes < MAX_BYTES
     }
 
-    fn can_send(&self, now: Instant, key: LaneKey, lane: &Lane) -> bool {
-        let is_earlier = |serial_number: &u64| *serial_number < lane.unsent[0];
+    fn can_send(&self, now: Instant, key: LaneKey, lane: &Lane, keyed_message: Option<KeyedMessage>) -> bool {
+        let (head, is_exclusive) =
+            (lane.unsent[0], keyed_message.is_some_and(|message| message.is_exclusive));
+        let is_earlier = |serial_number: &u64| *serial_number < head;
         let has_earlier_unsent = |other: &Lane| other.unsent.front().is_some_and(is_earlier);
         let must_wait = match key {
-            LaneKey::Session => self
-                .lanes
-                .iter()
-                .any(|(key, other)| matches!(key, LaneKey::Target(_)) && has_earlier_unsent(other)),
-            LaneKey::Target(_) => self.lanes.get(&LaneKey::Session).is_some_and(has_earlier_unsent),
+            LaneKey::Session => self.lanes.iter().any(|(key, other)| {
+                matches!(key, LaneKey::Target(_))
+                    && (has_earlier_unsent(other)
+                        || other.excludes_request(head, is_exclusive)
+                        || other.has_earlier_keyed_message(head))
+            }),
+            LaneKey::Target(_) => self.lanes.get(&LaneKey::Session).is_some_and(|other| {
+                has_earlier_unsent(other) || other.excludes_request(head, false)
+            }),
             LaneKey::Unordered | LaneKey::Fetches | LaneKey::Lazy => false,
             LaneKey::AfterAcks => self.lanes.iter().any(|(key, other)| {
                 let oldest = other.in_flight.front().map(|attempt| &attempt.serial_number);
@@ -257,29 +307,37 @@ impl Lanes {
             }),
         };
         !must_wait
+            && !lane.excludes_request(head, is_exclusive)
             && lane.resume_at.is_none_or(|time| time <= now)
             && self.has_capacity(lane.in_flight.len(), lane.in_flight_bytes)
     }
 
-    /// Returns the predecessor of the lane's first unsent request.
+    /// Returns the predecessors of the lane's first unsent request.
     fn start_attempt(
         &mut self,
         now: Instant,
         key: LaneKey,
         sequence: Option<u64>,
+        keyed_message: Option<KeyedMessage>,
         size: usize,
-    ) -> u64 {
+    ) -> Predecessors {
         let lane = self.get_lane_mut(key);
         let serial_number = lane.unsent[0];
         let lane_predecessor = lane.find_last_sequence(serial_number);
         let (Ok(index) | Err(index)) = lane.find_attempt(serial_number);
         let last_sequence = sequence.unwrap_or(lane_predecessor);
-        lane.in_flight.insert(index, Attempt { serial_number, last_sequence, size, sent_at: now });
+        let previous = index.checked_sub(1).and_then(|index| lane.in_flight[index].keyed_message);
+        lane.in_flight.insert(index, Attempt { serial_number, last_sequence, keyed_message, size, sent_at: now });
+        lane.keyed_count += usize::from(keyed_message.is_some());
         lane.in_flight_bytes += size;
         self.in_flight_count += 1;
         self.in_flight_bytes += size;
         let session_lane = self.lanes.get(&LaneKey::Session);
-        lane_predecessor.max(session_lane.map_or(0, |lane| lane.find_last_sequence(serial_number)))
+        let session_predecessor = session_lane.map_or(0, |lane| lane.find_last_sequence(serial_number));
+        Predecessors {
+            sequence: lane_predecessor.max(session_predecessor),
+            trace: previous.map(|message| message.trace),
+        }
     }
 
     /// Ends the turn of the lane, whose first unsent request is in flight or finished.
@@ -306,9 +364,10 @@ impl Lanes {
     pub fn finish_attempt(&mut self, now: Instant, key: LaneKey, serial_number: u64) {
         let lane = self.get_lane_mut(key);
         let index = lane.find_attempt(serial_number).expect("the request is in flight");
-        let Attempt { size, sent_at, .. } =
+        let Attempt { keyed_message, size, sent_at, .. } =
             lane.in_flight.remove(index).expect("the index was just found");
         lane.in_flight_bytes -= size;
+        lane.keyed_count -= usize::from(keyed_message.is_some());
         if lane.in_flight.is_empty() && lane.unsent.is_empty() {
             self.lanes.remove(&key);
         }
@@ -337,7 +396,7 @@ impl Lanes {
             lane.unsent.push_front(serial_number);
             visit_request(serial_number);
         }
-        (lane.in_flight_bytes, lane.resume_at) = (0, resume_at);
+        (lane.in_flight_bytes, lane.keyed_count, lane.resume_at) = (0, 0, resume_at);
         self.in_flight_count -= request_count;
         self.in_flight_bytes -= byte_count;
     }

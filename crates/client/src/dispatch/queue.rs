@@ -13,7 +13,7 @@ use vatwork_types::{
 
 use super::{
     ClientStatistics, Submission, Timing, compute_backoff, compute_transfer_allowance,
-    lanes::{Candidate, LaneKey, Lanes, Readiness},
+    lanes::{Candidate, KeyedMessage, LaneKey, Lanes, Readiness},
 };
 use crate::{
     Error,
@@ -92,6 +92,25 @@ impl Entry {
         }
     }
 
+    /// `None` unless the request is a keyed message that keeps its order.
+    fn find_keyed_message(&self) -> Option<KeyedMessage> {
+        let ClientRequest::Routed(RequestBody::Shard(
+            _,
+            ShardRequest::Session {
+                options,
+                operation: SessionOperation::Submit { id: CommandId::Key(_), trace, command },
+                ..
+            },
+        )) = &self.request
+        else {
+            return None;
+        };
+        // The node forwards later requests while it checks a key, and a promise may reach any component.
+        let is_exclusive = self.key_check.is_some() || self.lane == LaneKey::Session;
+        (command.get_target().is_some() && !options.is_sequential)
+            .then_some(KeyedMessage { trace: *trace, is_exclusive })
+    }
+
     /// Refuses an unsent numbered message if it is overdue. Its sequence number must still be consumed,
     /// so it becomes a placeholder: a watch of an object, which the kernel answers with `Invalid`.
     fn try_withdraw(&mut self, now: Instant, statistics: &mut ClientStatistics) -> bool {
@@ -143,7 +162,8 @@ impl Entry {
             }
             _ => None,
         };
-        if is_ready { Readiness::Ready { sequence, size: self.size } } else { Readiness::Blocked }
+        let keyed_message = self.find_keyed_message();
+        if is_ready { Readiness::Ready { sequence, keyed_message, size: self.size } } else { Readiness::Blocked }
     }
 
     /// Whether an earlier attempt can be admitted although a later one got `error`. The shard does
@@ -186,6 +206,8 @@ pub(super) struct RequestQueue {
     progress_at: Instant,
     /// Resends since a request was last acknowledged.
     failure_count: u32,
+    /// The refusal of the last keyed message that was withdrawn.
+    last_withdrawal: Option<Response>,
 }
 
 impl RequestQueue {
@@ -200,6 +222,7 @@ impl RequestQueue {
             has_timed_out: false,
             progress_at: now,
             failure_count: 0,
+            last_withdrawal: None,
         }
     }
 
@@ -291,7 +314,7 @@ impl RequestQueue {
         withdrawn_numbers
             .into_iter()
             .for_each(|number| self.lanes.push_request(LaneKey::Fetches, number));
-        let (serial_number, predecessor) = match attempt {
+        let (serial_number, predecessors) = match attempt {
             None if has_placeholders => return self.pop_request(now, statistics),
             attempt => attempt?,
         };
@@ -301,15 +324,20 @@ impl RequestQueue {
         if let Some(permit) = &mut entry.permit {
             permit.report_attempt(now);
         }
+        let is_independent = entry.get_submitted_key().is_some() && entry.find_keyed_message().is_none();
         let mut request = entry.request.clone();
         if let ClientRequest::Routed(RequestBody::Shard(_, request)) = &mut request
             && let ShardRequest::Session { options, .. } = request
         {
             options.predecessor = match entry.lane {
                 LaneKey::Session => options.predecessor,
-                LaneKey::Target(_) => Some(predecessor),
+                LaneKey::Target(_) if is_independent => None,
+                LaneKey::Target(_) => Some(predecessors.sequence),
                 _ => Some(0),
             };
+            options.predecessor_trace = predecessors.trace.filter(|_| !is_independent);
+            options.follows_refusal = (entry.reply.find_chain())
+                .is_some_and(|chain| chain.has_refusal_before(serial_number));
         }
         let request = request.with_key_check(entry.key_check.clone());
         Some((AttemptId::new(serial_number, entry.send_count), request))
@@ -338,6 +366,15 @@ impl RequestQueue {
         }
         match response {
             Response::Refused(RequestError::Overloaded { .. }) if entry.can_be_withdrawn() => {
+                self.last_withdrawal = Some(response.clone());
+                self.finish_entry(now, serial_number, response, statistics);
+                return true;
+            }
+            // It has followed a withdrawn message, and after a resend it could no longer be withdrawn itself.
+            Response::Refused(RequestError::OutOfSequence { .. })
+                if entry.can_be_withdrawn()
+                    && let Some(response) = self.last_withdrawal.clone() =>
+            {
                 self.finish_entry(now, serial_number, response, statistics);
                 return true;
             }
@@ -446,6 +483,9 @@ impl RequestQueue {
         );
         let is_refusal_uncertain =
             matches!(&response, Response::Refused(error) if entry.can_outlast_refusal(error));
+        if matches!(response, Response::Refused(_)) && let Some(chain) = entry.reply.find_chain() {
+            chain.record_refused_request(serial_number);
+        }
         // The caller may submit its next message as soon as it has this result.
         drop(entry.permit);
         if entry.timing == Timing::AfterAcks {

@@ -21,7 +21,7 @@ use super::{
     RequestContext,
     claims::{find_repeatable_key, qualify_refusal},
     create_invalid_error,
-    gaps::ChainedMessage,
+    gaps::{ChainedMessage, PREDECESSOR_REFUSAL},
     results::create_stale_target_error,
 };
 use crate::{
@@ -138,6 +138,9 @@ impl Kernel {
             RequestOptions { needs_receipt: options.needs_receipt || key.is_some(), ..options };
         let mut action = match is_stale {
             true => Action::Refuse(CommandState::StaleTarget),
+            false if options.follows_refusal => {
+                Action::Refuse(CommandState::Invalid(PREDECESSOR_REFUSAL.to_owned()))
+            }
             false => self
                 .validate_command(session, options, trace, command)
                 .and_then(|action| action.check_authority(principal).map(|()| action))

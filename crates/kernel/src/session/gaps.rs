@@ -4,6 +4,9 @@
 //! read a refusal. Invariant: no message of a chain is admitted after an earlier one was refused. For example, the quota
 //! refuses message 7 of the chain that starts at 5. Then 8 and 9 get `PredecessorRefused`, however late they arrive and
 //! whatever the quota allows by then. The program reads one of these errors and repeats its call as 10, which starts a chain.
+//!
+//! A keyed message belongs to a chain too. It leaves no gap, because its successor [waits](super::predecessors) until
+//! the client has seen the refusal, and is then resent with `follows_refusal`.
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::LocalName;
@@ -21,6 +24,10 @@ use crate::{
 
 /// Up to this many, a session above its quota still gets a final refusal of a message to a name that it does not hold.
 const RESERVED_UNHELD_GAP_COUNT: u64 = 1024;
+
+/// A `PredecessorRefused` that no gap answers is stored as an invalid command with this text, which leaves its key
+/// free. Stored rows depend on the text, so it must never change.
+pub(super) const PREDECESSOR_REFUSAL: &str = "an earlier message to the target was refused";
 
 /// The first refused message of a chain. A later chain's replaces it, and is admitted behind all of this one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -50,8 +57,12 @@ impl ChainedMessage {
     }
 
     fn get_key(self) -> GapKey {
-        GapKey(self.session, get_order_group(self.target).map_or(0, u32::from))
+        get_gap_key(self.session, self.target)
     }
+}
+
+fn get_gap_key(session: HolderId, target: LocalName) -> GapKey {
+    GapKey(session, get_order_group(target).map_or(0, u32::from))
 }
 
 impl Kernel {
@@ -81,6 +92,24 @@ impl Kernel {
             )));
         }
         Ok(())
+    }
+
+    /// Whether a numbered message ahead of the keyed `command` was refused, or a later chain has passed it.
+    pub(super) fn is_keyed_message_behind_gap(
+        &mut self,
+        session: HolderId,
+        RequestOptions { chain_start, predecessor, .. }: RequestOptions,
+        command: &Command,
+    ) -> bool {
+        let (Some(target), 1.., Some(predecessor @ 1..)) =
+            (command.get_target(), chain_start, predecessor)
+        else {
+            return false;
+        };
+        self.store.get(get_gap_key(session, target)).is_some_and(|gap| {
+            gap.chain_start > chain_start
+                || (gap.chain_start == chain_start && gap.sequence <= predecessor)
+        })
     }
 
     /// Whether the gap of `message` may be stored although its client is above the quota.

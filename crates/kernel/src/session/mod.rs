@@ -12,6 +12,7 @@ mod lifecycle;
 mod listing;
 mod old_names;
 pub mod order;
+mod predecessors;
 mod quota;
 mod reply_budget;
 mod results;
@@ -51,6 +52,7 @@ const REQUEST_COST_NS: u64 = 500;
 #[derive(Default)]
 pub struct Sessions {
     activities: FxHashMap<HolderId, SessionActivity>,
+    admitted_traces: predecessors::AdmittedTraces,
     tokens: tokens::Tokens,
     reply_budget: reply_budget::ReplyBudget,
 }
@@ -244,7 +246,7 @@ impl Kernel {
                 Ok(Some(Response::Identified(identity.get_component().ok_or_else(error)?)))
             }
             SessionOperation::Submit { id, trace, command } => {
-                self.submit_command(context, session, options, id, trace, command).map(|()| None)
+                self.submit_ordered_command(context, session, options, id, trace, command).map(|()| None)
             }
             SessionOperation::Fetch(id) if options.cancels_watch => {
                 self.discard_result(session, id);

@@ -9,7 +9,7 @@ use vatwork_types::{
     session::{CommandId, is_sessionless_key},
 };
 
-use super::create_invalid_error;
+use super::{create_invalid_error, gaps::PREDECESSOR_REFUSAL};
 use crate::{
     Kernel,
     identity::{HolderId, Identity, PromiseId, map_outcome},
@@ -221,6 +221,9 @@ impl Kernel {
             CommandState::SettledWithBodies(outcome) => {
                 let outcome = outcome.clone();
                 Some(self.create_inlined_response(outcome))
+            }
+            CommandState::Invalid(message) if message == PREDECESSOR_REFUSAL => {
+                Some(Response::Refused(RequestError::PredecessorRefused))
             }
             CommandState::Invalid(message) => {
                 Some(Response::Refused(create_invalid_error(message.clone())))
