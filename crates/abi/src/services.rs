@@ -27,8 +27,8 @@ pub const TERMINATE_TREE: &str = "terminate_tree";
 pub const SUSPEND: &str = "suspend";
 /// `Admin.resume({}) -> null`
 pub const RESUME: &str = "resume";
-/// `Admin.skip(SkipArguments) -> SkipReport`: turns the event whose trap has suspended the component into a
-/// dead letter, and resumes.
+/// `Admin.skip(SkipArguments) -> SkipReport`: turns the event whose trap has suspended the component, or that
+/// waits without a time limit, into a dead letter, and resumes.
 pub const SKIP: &str = "skip";
 /// `Admin.migrate({}) -> u64`: migrates every old record in the background; returns their count.
 pub const MIGRATE: &str = "migrate";
@@ -172,7 +172,7 @@ pub struct MoveReport {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct SkipArguments {
-    /// The number of the trap that has suspended the component. It is required while the component has the dead
+    /// The event's number, which the component's queue reports. It is required while the component has the dead
     /// letter of its last skip, so that a repeated request skips no second event.
     pub trap: Option<u64>,
 }

@@ -123,19 +123,22 @@ impl Simulation {
         );
     }
 
-    /// Terminates each component in which only proofs wait, for a join. A random join can stay incomplete for ever.
+    /// Terminates each component whose events wait for a join. A random join can stay incomplete for ever.
     pub fn terminate_blocked_components(&mut self) {
         let summaries = self.list_components().into_iter();
         let mut calls = Vec::new();
         for ComponentSummary { component, .. } in
             summaries.filter(|summary| summary.queued_event_count > 0)
         {
-            let queries =
-                [Query::Component { component }, Query::Logs { component, after: None, limit: 1 }];
+            let queries = [
+                Query::Component { component },
+                Query::Logs { component, after: None, limit: 1 },
+                Query::Queue { component, cursor: Vec::new(), includes_arguments: false },
+            ];
             let reports =
                 self.execute_queries(queries.into_iter().map(|query| (component.shard, query)));
-            let [Report::Component(details), Report::Logs(records)] = &reports[..] else {
-                panic!("expected a component and its log, but got reports={reports:?}");
+            let [Report::Component(details), Report::Logs(records), Report::Queue(queue)] = &reports[..] else {
+                panic!("expected a component, its log and its queue, but got reports={reports:?}");
             };
             tracing::debug!(summary = ?details.summary, wait = details.wait, "a component has queued events");
             if !details.wait.as_ref().is_some_and(|wait| wait.starts_with("the incomplete join")) {
@@ -153,7 +156,7 @@ impl Simulation {
                     model.has_pending_join(actor),
                     "component={component} has no join, but {details:?}"
                 );
-                if model.has_outstanding_timer_or_message(actor) {
+                if queue.poison_event.is_none() && model.has_outstanding_timer_or_message(actor) {
                     continue;
                 }
                 model.get_component_mut(actor).is_termination_requested = true;

@@ -441,6 +441,9 @@ pub struct ComponentSummary {
     /// For how long a move would stop it. 0 once it has terminated.
     #[serde(default)]
     pub estimated_pause_ms: u64,
+    /// Like [`ComponentDetails::wait`], but only while it has queued events.
+    #[serde(default)]
+    pub wait: Option<String>,
 }
 
 impl ComponentSummary {

@@ -76,7 +76,7 @@ pub fn run_queue(Arguments { component: target, limit, cursor }: Arguments) -> R
 fn describe_queue(text: &mut Text, name: &str, queue: &QueuePage) {
     text.add_line(format_args!("{name} has {} queued events.", queue.queued_event_count));
     if let Some(PoisonEvent { trap, cause, event }) = &queue.poison_event {
-        text.add_line(format_args!("It is suspended by this one: {cause}"));
+        text.add_line(format_args!("It is stopped by this one: {cause}"));
         add_events(text, std::slice::from_ref(event));
         text.add_line("");
         text.add_line(format_args!(

@@ -11,7 +11,7 @@ use crate::connection::ComponentOptions;
 pub struct ResumeArguments {
     #[command(flatten)]
     component: ComponentOptions,
-    /// First turn the event whose trap has suspended the component into a dead letter. While the letter of an
+    /// First turn the event that stops the component, by a trap or a wait, into a dead letter. While the letter of an
     /// earlier skip exists, this needs the TRAP number that `vatwork queue` shows
     #[arg(long, value_name = "TRAP", require_equals = true)]
     skip: Option<Option<u64>>,

@@ -110,6 +110,11 @@ fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
             &format_labels(summary),
         ]);
     }
+    for ComponentRow { summary, .. } in rows {
+        if let Some(wait) = &summary.wait {
+            text.add_line(format_args!("{} is waiting for {wait}", summary.component));
+        }
+    }
 }
 
 /// Returns the name of `status` and its reason.

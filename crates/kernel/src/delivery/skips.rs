@@ -1,4 +1,4 @@
-//! `Admin.skip`: turns the event that keeps a component suspended into a dead letter.
+//! `Admin.skip`: turns the event that keeps a component suspended, or that waits without a time limit, into a dead letter.
 //!
 //! Invariant: a request without a trap number skips nothing while the letter of the last skip exists. So a repeated
 //! request cannot reach the next event, whatever became of the first one's response. See `journal/design/skipping.md`.
@@ -9,7 +9,7 @@ use vatwork_abi::{
     services::{ServiceError, SkipArguments, SkipReport},
 };
 
-use super::dead_letters::truncate_text;
+use super::{dead_letters::truncate_text, routing::create_failure};
 use crate::{
     Kernel,
     identity::HolderId,
@@ -19,13 +19,16 @@ use crate::{
     },
 };
 
+/// A waiting event has not trapped. Its number is this plus the sequence number of the letter that it would become.
+const WAIT_NUMBER_OFFSET: u64 = 1_000_000_000_000;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LastSkip {
     trap: u64,
     dead_letter: u64,
 }
 
-/// The head of `lane`, whose delivery was the component's trap number `trap`.
+/// The head of `lane`. Its delivery was the component's trap number `trap`, unless it waits.
 pub struct Poison {
     pub lane: Lane,
     pub trap: u64,
@@ -33,8 +36,17 @@ pub struct Poison {
 }
 
 impl Kernel {
-    /// `None` unless the trap of an event has suspended `component`.
+    /// Finds the event that a skip would turn into a dead letter.
     pub(crate) fn find_poison(&mut self, component: HolderId) -> Option<Poison> {
+        self.find_trapped_event(component).or_else(|| {
+            let (lane, cause) = self.find_join_blocked_lane(component)?;
+            let sequence = self.store.get_usage(component).last_dead_letter_sequence + 1;
+            Some(Poison { lane, trap: WAIT_NUMBER_OFFSET + sequence, cause })
+        })
+    }
+
+    /// `None` unless the trap of an event has suspended `component`.
+    fn find_trapped_event(&mut self, component: HolderId) -> Option<Poison> {
         let row = self.store.find_component(component)?;
         let Status::Suspended { reason, is_caused_by_trap: true } = &row.status else {
             return None;
@@ -61,16 +73,16 @@ impl Kernel {
                 return Ok(SkipReport { dead_letter: last.dead_letter, is_repetition: true });
             }
             (None, ..) => {
-                "no event's trap has suspended the component; resume it without a skip".to_owned()
+                "no event has suspended the component by a trap, or waits for a join; resume it without a skip".to_owned()
             }
             (Some(poison), None, Some(last)) => format!(
                 "an earlier skip has made dead letter {}, and this request may repeat it. Another event has now \
-                 suspended the component; to skip that too, pass its trap={1}, as in `--skip={1}`",
+                 stopped the component; to skip that too, pass its trap={1}, as in `--skip={1}`",
                 last.dead_letter, poison.trap
             ),
             (Some(poison), Some(trap), _) if trap != poison.trap => {
                 format!(
-                    "expected trap={trap}, but the component is suspended by trap={}",
+                    "expected trap={trap}, but the event that can be skipped has trap={}",
                     poison.trap
                 )
             }
@@ -78,6 +90,7 @@ impl Kernel {
                 let dead_letter = self.convert_to_dead_letter(component, &poison);
                 *self.store.get_slot(LastSkipKey(component)) =
                     Some(LastSkip { trap: poison.trap, dead_letter });
+                self.release_join_waiters(component);
                 self.set_status(component, Status::Running);
                 return Ok(SkipReport { dead_letter, is_repetition: false });
             }
@@ -100,7 +113,10 @@ impl Kernel {
         let message = truncate_text(format!(
             "skipped as dead letter {sequence}, which can be redelivered: {cause}"
         ));
-        let reason = Reason::Trapped { message };
+        let reason = match poison.trap < WAIT_NUMBER_OFFSET {
+            true => Reason::Trapped { message },
+            false => create_failure(&message).reason,
+        };
         self.record_dead_letter(component, event, &reason);
         if let Some(reply) = reply {
             self.resolve_promise(

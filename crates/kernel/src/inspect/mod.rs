@@ -215,6 +215,8 @@ impl Kernel {
         };
         let usage = self.store.get_usage(holder);
         let (pending_rejection_count, pending_cleanup_count) = self.count_unswept_rows(holder);
+        let has_events = self.scheduler.get_queue_length(holder) > 0;
+        let wait = has_events.then(|| self.describe_wait(holder)).flatten();
         let ancestry = self.store.get(TreeMemberKey(holder)).map(|member| &member.ancestry);
         Some(ComponentSummary {
             parent: ancestry.map(|ancestry| ancestry.parent),
@@ -231,6 +233,7 @@ impl Kernel {
             dead_letter_count: usage.dead_letter_count,
             pending_rejection_count,
             pending_cleanup_count,
+            wait,
             is_pinned: self.is_pinned(holder),
             estimated_pause_ms: self
                 .store

@@ -125,7 +125,10 @@ impl Kernel {
     }
 
     pub(crate) fn set_status(&mut self, component: HolderId, status: Status) {
-        self.store.get_component_mut(component).status = status;
+        let previous = std::mem::replace(&mut self.store.get_component_mut(component).status, status);
+        if matches!(previous, Status::Suspended { .. }) {
+            self.repeat_proof_flushes(component);
+        }
         self.scheduler.wake_component(component);
     }
 

@@ -213,6 +213,7 @@ impl Kernel {
         let old_module = std::mem::replace(&mut row.module, plan.module);
         let ended_incarnation = std::mem::replace(&mut row.incarnation, version.incarnation);
         row.schemas = version.schemas.clone();
+        let is_resumed = matches!(row.status, Status::Suspended { is_caused_by_trap: true, .. });
         if !matches!(row.status, Status::Suspended { is_caused_by_trap: false, .. }) {
             row.status = Status::Running;
         }
@@ -226,6 +227,9 @@ impl Kernel {
             self.sweep_incarnation(component, ended_incarnation);
             self.lifecycle.failed_migrations.remove(&component);
             self.lifecycle.unmeasured_pause = Some((component, plan.pause_start));
+        }
+        if is_resumed {
+            self.repeat_proof_flushes(component);
         }
     }
 

@@ -73,7 +73,6 @@ impl FlushId {
 pub(super) struct FlushEnd {
     /// The results that joins had by then have lower numbers.
     pub number_end: u64,
-    pub time: MonotonicTime,
 }
 
 #[derive(Default)]
@@ -166,7 +165,7 @@ impl Flushes {
     }
 }
 
-pub(super) fn get_flush_task(component: HolderId) -> Task {
+fn get_flush_task(component: HolderId) -> Task {
     Task::new(TaskKind::Flushes, component, WorkClass::Foreground)
 }
 
@@ -194,8 +193,8 @@ impl Kernel {
 
     /// Does nothing if `ticket` has ended.
     fn end_ticket(&self, ticket: &FlushTicket) {
-        let (number_end, time) = (self.ordering.watches.get_number_end(), self.now.monotonic);
-        ticket.0.end.update(|end| end.or(Some(FlushEnd { number_end, time })));
+        let number_end = self.ordering.watches.get_number_end();
+        ticket.0.end.update(|end| end.or(Some(FlushEnd { number_end })));
     }
 
     fn may_have_moved(&self, component: HolderId) -> bool {
@@ -290,10 +289,9 @@ impl Kernel {
                 return TaskState::Ready;
             }
         }
-        let join_deadline = self.expire_join_waits(component);
         let flushes = FLUSH_KINDS.map(|kind| self.ordering.flushes.running.get(&(component, kind)));
         let probe_times = flushes.into_iter().filter_map(|flush| flush?.probe_times.first());
-        let first_time = probe_times.map(|(time, _)| *time).chain(join_deadline).min();
+        let first_time = probe_times.map(|(time, _)| *time).min();
         if first_time.is_none() {
             self.scheduler.cancel_timer(get_flush_task(component));
         }

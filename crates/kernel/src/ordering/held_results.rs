@@ -1,7 +1,7 @@
 //! Indexes the results in [held lanes](Lane::Held) by the components that have decided or relayed them.
 //!
-//! Notifications share a held lane only if they have the same sources and the same proofs. They then wait for the
-//! same events, so the head of a lane never holds a notification that could run.
+//! Notifications share a held lane only if they have the same sources and the same proofs, and all or none have a
+//! fulfilled result. They then wait for the same events and hold the same timers, so the head stands for its lane.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -121,8 +121,8 @@ pub fn iter_preceding_sources(proofs: &[ComponentId]) -> impl Iterator<Item = So
     proofs.iter().flat_map(list_sources).chain(proofs.first().map(|_| Source::UnknownFollower))
 }
 
-pub fn compute_held_lane(sources: &[Source], proofs: &[ComponentId]) -> Lane {
-    Lane::Held(xxhash_rust::xxh3::xxh3_64(&encode(&(sources, proofs))))
+pub fn compute_held_lane(sources: &[Source], proofs: &[ComponentId], has_result: bool) -> Lane {
+    Lane::Held(xxhash_rust::xxh3::xxh3_64(&encode(&(sources, proofs, has_result))))
 }
 
 impl Kernel {

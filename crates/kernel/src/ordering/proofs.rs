@@ -11,9 +11,9 @@
 //! It stays in its lane meanwhile, so whatever must follow it waits too. [`Lane::Notifications`] waits only for
 //! messages, because the awaited results join it. A notification that has to wait for more joins a held lane.
 //!
-//! A join can stay incomplete for ever, and step 3 must not stop a component. A notification that waits there holds
-//! only other proofs. A message holds its sender's later messages and the ordered timers, none of which may pass it.
-//! So it is refused if it still holds one after [`JOIN_TIMEOUT`].
+//! Step 3 has no time limit, although a join can stay incomplete for ever. A message that waits there holds its
+//! sender's later messages and the ordered timers, and a fulfilled result holds the ordered timers, until the join is
+//! complete or an operator [skips](crate::delivery::skips) the event. Any other notification holds only other proofs.
 
 use std::{
     cmp::Reverse,
@@ -31,9 +31,8 @@ use super::{
 };
 use crate::{
     Kernel,
-    delivery::routing::create_failure,
     identity::{HolderId, Identity, Sender, iter_outcome_slots},
-    promises::{origins::Origin, watchers::Successor},
+    promises::{origins::Origin, watchers::{Successor, is_result}},
     storage::{
         rows::{Event, Lane},
         schema::{EventKey, HeldResultKey, LaneKey, WatcherKey},
@@ -46,11 +45,9 @@ const MAX_SHARING_EVENT_COUNT: usize = 256;
 /// An upgrade whose arguments contain a proof waits this long for what precedes it, and is then refused.
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(3);
 const ADMIN_REVIEW_DELAY: Duration = Duration::from_millis(5);
-/// Counted from the end of the message's flush, so that no outage contributes.
-const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The lane and the index of an event.
-type EventPosition = (Lane, u64);
+pub(super) type EventPosition = (Lane, u64);
 /// Each waiting lane, with a lane that it does not wait for.
 type IgnoredEdges = BTreeSet<(Lane, Lane)>;
 
@@ -67,8 +64,13 @@ pub struct ProofOrder {
 }
 
 impl ProofOrder {
-    pub(super) fn remove_component(&mut self, component: HolderId) {
+    /// Each waiting event of `component` begins another flush at its next turn.
+    fn remove_flushes(&mut self, component: HolderId) {
         self.flushes.retain(|(holder, _), _| *holder != component);
+    }
+
+    pub(super) fn remove_component(&mut self, component: HolderId) {
+        self.remove_flushes(component);
         self.held_result_ends.retain(|(holder, _), _| *holder != component);
         self.notification_ends.remove(&component);
         self.admin_deadlines.remove(&component);
@@ -83,9 +85,8 @@ pub enum Wait {
 
 pub struct JoinWait {
     name: LocalName,
-    deadline: MonotonicTime,
-    /// The lane of the message that is refused at `deadline`, because it holds another event.
-    blocking_lane: Option<Lane>,
+    /// The message or fulfilled result that waits most directly for the join, if any does.
+    blocking_event: Option<EventPosition>,
 }
 
 /// Why one lane waits for another. If lanes wait for each other in a cycle, the one with the least dependency runs.
@@ -147,9 +148,10 @@ impl Kernel {
         watcher: LocalName,
         proofs: Vec<ComponentId>,
         origins: &[Origin],
+        has_result: bool,
     ) {
         let sources = list_sources(origins, &proofs);
-        let held_lane = compute_held_lane(&sources, &proofs);
+        let held_lane = compute_held_lane(&sources, &proofs, has_result);
         let event = Event::Notification { watcher, proofs };
         let proofs = Proofs::from_event(&event);
         let results = &self.ordering.held_results;
@@ -168,15 +170,11 @@ impl Kernel {
     pub(crate) fn add_to_proof_order(
         &mut self,
         component: HolderId,
-        position @ (lane, index): EventPosition,
+        position @ (lane, _): EventPosition,
         event: &Event,
     ) {
         if lane == Lane::Notifications {
             return;
-        }
-        // A waiting message that was alone in its lane now holds this one.
-        if index > 0 && self.store.get_lane_length(component, lane) == 2 {
-            self.scheduler.release_lane(component, lane);
         }
         let proofs = Proofs::from_event(event);
         if !proofs.components.is_empty() {
@@ -257,7 +255,7 @@ impl Kernel {
     ) -> Option<Wait> {
         let Some(end) = flush.get_end() else { return Some(Wait::Flush(flush)) };
         let name = self.ordering.watches.find_join(component, proofs, end.number_end)?;
-        Some(Wait::Join(JoinWait { name, deadline: end.time + JOIN_TIMEOUT, blocking_lane: None }))
+        Some(Wait::Join(JoinWait { name, blocking_event: None }))
     }
 
     /// Begins step 4 for the event at `position`.
@@ -329,15 +327,7 @@ impl Kernel {
         lane: Lane,
     ) -> Result<Lane, Wait> {
         if lane != Lane::Timers || self.has_trapped(component, lane) {
-            return self.follow_prerequisites(component, lane).map_err(|wait| match wait {
-                Wait::Join(wait)
-                    if matches!(lane, Lane::Messages(_))
-                        && self.store.get_lane_length(component, lane) > 1 =>
-                {
-                    Wait::Join(JoinWait { blocking_lane: Some(lane), ..wait })
-                }
-                wait => wait,
-            });
+            return self.follow_prerequisites(component, lane);
         }
         let Some(first_lane) = self.iter_lanes_before_timer(component, lane).next() else {
             return Ok(lane);
@@ -345,8 +335,7 @@ impl Kernel {
         let follow_lane = |kernel: &mut Self, earlier_lane: Lane| match kernel
             .follow_prerequisites(component, earlier_lane)
         {
-            Err(Wait::Join(wait)) => matches!(earlier_lane, Lane::Messages(_))
-                .then_some(Err(Wait::Join(JoinWait { blocking_lane: Some(earlier_lane), ..wait }))),
+            Err(Wait::Join(_)) if !kernel.holds_timers(component, earlier_lane) => None,
             result => Some(result),
         };
         follow_lane(self, first_lane).unwrap_or_else(|| {
@@ -358,33 +347,31 @@ impl Kernel {
         })
     }
 
-    /// Holds `lane` until `wait` has ended, or refuses the message that has held it for too long.
+    /// Whether the head of `lane` is a message or has a fulfilled result. Either can be a payment, so no ordered timer
+    /// passes it.
+    fn holds_timers(&mut self, component: HolderId, lane: Lane) -> bool {
+        let Event::Notification { watcher, .. } = *self.store.peek_event(component, lane) else {
+            return true;
+        };
+        let watcher = self.store.get(WatcherKey(component, watcher));
+        let subscriptions = watcher.map_or(Vec::new(), |watcher| watcher.subscriptions.clone());
+        subscriptions.iter().any(|watch| is_result(watch.promise, self.store.get_promise(watch.promise)))
+    }
+
+    /// An event that bypasses the inbox has no position.
+    fn find_head_position(&mut self, component: HolderId, lane: Lane) -> Option<EventPosition> {
+        Some((lane, self.store.get(LaneKey(component, lane))?.events.start))
+    }
+
+    /// Holds `lane` until `wait` has ended.
     pub(crate) fn hold_waiting_lane(&mut self, component: HolderId, lane: Lane, wait: Wait) {
         match wait {
             Wait::Flush(flush) => flush.add_held_lane(lane),
-            Wait::Join(JoinWait { name, deadline, blocking_lane }) => {
-                match blocking_lane {
-                    Some(lane) if deadline <= self.now.monotonic => {
-                        return self.refuse_blocking_message(component, lane, name);
-                    }
-                    Some(_) => self.limit_join_wait(component, name, deadline),
-                    None => {}
-                }
-                self.ordering.watches.add_join_waiter(component, name, lane);
+            Wait::Join(JoinWait { name, blocking_event }) => {
+                self.ordering.watches.add_join_waiter(component, name, lane, blocking_event)
             }
         }
         self.scheduler.hold_lane(component, lane);
-    }
-
-    fn refuse_blocking_message(&mut self, component: HolderId, lane: Lane, join: LocalName) {
-        let rejection = create_failure(&format!(
-            "the message was not delivered: a proof in its arguments has waited timeout_s={} for \
-             an incomplete join of the receiver, and held later events; send it again once the \
-             join is complete, or let the receiver monitor the terminated component",
-            JOIN_TIMEOUT.as_secs()
-        ));
-        self.reject_event(component, lane, rejection);
-        self.release_join_waiters(component, join);
     }
 
     fn follow_prerequisites(&mut self, component: HolderId, mut lane: Lane) -> Result<Lane, Wait> {
@@ -400,10 +387,16 @@ impl Kernel {
                     cycle_start
                         .and_then(|start| (start..path.len()).min_by_key(|index| path[*index]))
                 }
-                // A notification that waits for a join holds only other proofs.
-                Err(wait @ Wait::Join(_)) => {
-                    Some(path.iter().rposition(|edge| !edge.has_proofs).ok_or(wait)?)
-                }
+                // A notification that waits for a join holds no message without a proof.
+                Err(Wait::Join(wait)) => match path.iter().rposition(|edge| !edge.has_proofs) {
+                    None => {
+                        let mut lanes = path.iter().map(|edge| edge.waiter).chain([lane]);
+                        let blocking_event = (lanes.rfind(|lane| self.holds_timers(component, *lane)))
+                            .and_then(|lane| self.find_head_position(component, lane));
+                        return Err(Wait::Join(JoinWait { blocking_event, ..wait }));
+                    }
+                    index => index,
+                },
                 Err(wait) => return Err(wait),
             };
             if let Some(index) = ignored_index {
@@ -465,9 +458,7 @@ impl Kernel {
         if lane == Lane::Notifications || (proofs.is_empty() && !self.has_held_results(component)) {
             return Ok(None);
         }
-        // An event that bypasses the inbox has no position.
-        let Some(bounds) = self.store.get(LaneKey(component, lane)) else { return Ok(None) };
-        let position = (lane, bounds.events.start);
+        let Some(position) = self.find_head_position(component, lane) else { return Ok(None) };
         if !proofs.is_empty() {
             self.await_flush_and_joins(component, position, &proofs)?;
         }
@@ -517,8 +508,28 @@ impl Kernel {
         )
     }
 
+    /// Finds the lane whose head is a message or a fulfilled result that waits for a join, and describes that wait.
+    pub(crate) fn find_join_blocked_lane(&mut self, component: HolderId) -> Option<(Lane, String)> {
+        let events = Vec::from_iter(self.ordering.watches.iter_blocking_events(component));
+        let (position, name) = events.into_iter().find(|&(position @ (lane, _), _)| {
+            self.find_head_position(component, lane) == Some(position)
+                && !self.store.peek_event(component, lane).list_proofs().is_empty()
+        })?;
+        let join = self.describe_join(component, name)?;
+        Some((position.0, format!("it has a proof, which waits for {join}")))
+    }
+
+    /// `component` is about to run again. A promise may have got a follower since the flushes of its proofs.
+    pub(crate) fn repeat_proof_flushes(&mut self, component: HolderId) {
+        self.ordering.proofs.remove_flushes(component);
+    }
+
     pub(super) fn describe_awaited_join(&mut self, component: HolderId) -> Option<String> {
         let name = self.ordering.watches.find_awaited_join(component)?;
+        self.describe_join(component, name)
+    }
+
+    fn describe_join(&mut self, component: HolderId, name: LocalName) -> Option<String> {
         let handler = self.store.get(WatcherKey(component, name))?.handler;
         let handler = get_schema_name(&self.store.get_component(component).schemas, handler);
         Some(format!("the incomplete join with handler={handler} and name={name}"))

@@ -5,15 +5,15 @@
 //! notifications. A monitor announces a flush, so one that is the component's only watcher begins an index.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     ops::Bound,
 };
 
 use rustc_hash::FxHashMap;
 use vatwork_abi::LocalName;
-use vatwork_types::{ComponentId, MonotonicTime, ShardId};
+use vatwork_types::{ComponentId, ShardId};
 
-use super::flushes::get_flush_task;
+use super::proofs::EventPosition;
 use crate::{
     Kernel,
     identity::{HolderId, PromiseId},
@@ -36,7 +36,8 @@ type Contributor = Option<ComponentId>;
 struct IncompleteJoin {
     /// Each with the number of its first result.
     contributors: BTreeMap<Contributor, u64>,
-    held_lanes: BTreeSet<Lane>,
+    /// Each with the event that an operator can skip to release it.
+    held_lanes: BTreeMap<Lane, Option<EventPosition>>,
 }
 
 #[derive(Default)]
@@ -47,8 +48,6 @@ pub struct WatchIndex {
     watches: BTreeMap<WatchKey, u64>,
     joins: BTreeMap<LocalName, IncompleteJoin>,
     joins_by_contributor: BTreeMap<(Contributor, u64), LocalName>,
-    /// When to release the lanes that are held for each join.
-    join_deadlines: BTreeSet<(MonotonicTime, LocalName)>,
 }
 
 #[derive(Default)]
@@ -117,9 +116,15 @@ impl Watches {
     }
 
     /// Records that `lane` is held until the join `name`, which [`Self::find_join`] has returned, is complete.
-    pub fn add_join_waiter(&mut self, component: HolderId, name: LocalName, lane: Lane) {
+    pub fn add_join_waiter(&mut self, component: HolderId, name: LocalName, lane: Lane, blocking_event: Option<EventPosition>) {
         let join = self.indexes.get_mut(&component).and_then(|index| index.joins.get_mut(&name));
-        join.expect("awaited join is indexed").held_lanes.insert(lane);
+        join.expect("awaited join is indexed").held_lanes.insert(lane, blocking_event);
+    }
+
+    /// The `blocking_event` of each lane that is held for a join, with that join. It may have left its lane since.
+    pub fn iter_blocking_events(&self, component: HolderId) -> impl Iterator<Item = (EventPosition, LocalName)> {
+        let joins = self.indexes.get(&component).into_iter().flat_map(|index| &index.joins);
+        joins.flat_map(|(name, join)| join.held_lanes.values().flatten().map(|event| (*event, *name)))
     }
 
     /// Finds an incomplete join for which a lane of `component` is held.
@@ -164,35 +169,11 @@ impl Kernel {
         true
     }
 
-    /// Makes the lanes that are held for the join `name` check their conditions again at `deadline`.
-    pub(super) fn limit_join_wait(
-        &mut self,
-        component: HolderId,
-        name: LocalName,
-        deadline: MonotonicTime,
-    ) {
+    /// Makes every lane of `component` that is held for a join check its conditions again.
+    pub(crate) fn release_join_waiters(&mut self, component: HolderId) {
         let index = self.ordering.watches.indexes.get_mut(&component);
-        index.expect("awaited join is indexed").join_deadlines.insert((deadline, name));
-        self.wake_task_at(get_flush_task(component), deadline);
-    }
-
-    /// Returns the next deadline of [`Self::limit_join_wait`].
-    pub(super) fn expire_join_waits(&mut self, component: HolderId) -> Option<MonotonicTime> {
-        loop {
-            let deadlines = &mut self.ordering.watches.indexes.get_mut(&component)?.join_deadlines;
-            let &(deadline, name) = deadlines.first()?;
-            if self.now.monotonic < deadline {
-                return Some(deadline);
-            }
-            deadlines.pop_first();
-            self.release_join_waiters(component, name);
-        }
-    }
-
-    pub(super) fn release_join_waiters(&mut self, component: HolderId, name: LocalName) {
-        let index = self.ordering.watches.indexes.get_mut(&component);
-        let join = index.and_then(|index| index.joins.get_mut(&name));
-        for lane in join.into_iter().flat_map(|join| std::mem::take(&mut join.held_lanes)) {
+        let joins = index.into_iter().flat_map(|index| index.joins.values_mut());
+        for (lane, _) in joins.flat_map(|join| std::mem::take(&mut join.held_lanes)) {
             self.scheduler.release_lane(component, lane);
         }
     }
@@ -269,7 +250,7 @@ impl Kernel {
         for key in contributors {
             index.joins_by_contributor.remove(&key);
         }
-        held_lanes.into_iter().for_each(|lane| self.scheduler.release_lane(component, lane));
+        held_lanes.into_keys().for_each(|lane| self.scheduler.release_lane(component, lane));
         subscriptions.iter().for_each(|watch| self.end_watch(component, *watch));
     }
 

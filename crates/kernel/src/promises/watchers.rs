@@ -68,6 +68,11 @@ pub fn extend_retry_chain(promise: &Promise) -> RetryChain {
     }
 }
 
+/// Whether `promise`, which has `row`, is fulfilled and is not a monitor.
+pub fn is_result(promise: PromiseId, row: &Promise) -> bool {
+    !promise.is_monitor && matches!(row.outcome, Some(Ok(_)))
+}
+
 impl Kernel {
     pub(crate) fn add_watcher(
         &mut self,
@@ -261,7 +266,7 @@ impl Kernel {
         &mut self,
         component: HolderId,
         watcher: LocalName,
-        OutcomeSummary { proofs, origins, longest_chain, .. }: OutcomeSummary,
+        OutcomeSummary { proofs, origins, longest_chain, has_result, .. }: OutcomeSummary,
         is_background: bool,
     ) {
         let is_from_component = !origins.is_empty();
@@ -277,7 +282,7 @@ impl Kernel {
             let successor = Successor::Proof { proofs: &proofs, is_selective: false };
             self.release_delayed_results(component, successor);
         }
-        self.queue_proof_notification(component, watcher, proofs, &origins);
+        self.queue_proof_notification(component, watcher, proofs, &origins, has_result);
     }
 
     fn summarize_outcomes(&mut self, subscriptions: &[Subscription]) -> OutcomeSummary {
@@ -291,8 +296,7 @@ impl Kernel {
                 promise.outcome,
                 Some(Err(Rejection { reason: Reason::Upgraded { .. }, .. }))
             );
-            summary.has_result |=
-                !subscription.promise.is_monitor && matches!(promise.outcome, Some(Ok(_)));
+            summary.has_result |= is_result(subscription.promise, promise);
             summary.origins.extend(promise.find_origin(subscription.promise));
             let chain = (extend_retry_chain(promise), subscription.promise);
             summary.longest_chain = summary.longest_chain.max(Some(chain));

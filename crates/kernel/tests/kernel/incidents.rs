@@ -20,7 +20,7 @@ fn spawn_strict_service(client: &mut Client, shard: u32) -> Spawned {
     from_value(&client.try_spawn(shard, module, ()).unwrap())
 }
 
-fn read_queue(client: &mut Client, root: Slot) -> QueuePage {
+pub fn read_queue(client: &mut Client, root: Slot) -> QueuePage {
     client.run_until_idle();
     let query =
         |component| Query::Queue { component, cursor: Vec::new(), includes_arguments: true };

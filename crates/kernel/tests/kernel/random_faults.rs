@@ -168,7 +168,7 @@ impl Simulation {
             .for_each(|index| self.client.call_method(self.components[*index].admin, RESUME, ()));
         self.client.run_until_idle_for(Duration::from_secs(11));
         assert_eq!(self.client.audit_state().unfinished_moves, [""; 0]);
-        // A random join can stay incomplete for ever, and then holds proofs, but no timer and no other message.
+        // A random join can stay incomplete for ever, and then holds proofs, and the events that follow those.
         let mut shard_held_counts = BTreeMap::new();
         for index in &live_indexes {
             let details = self.client.inspect_owner(self.components[*index].root);

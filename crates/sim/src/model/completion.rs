@@ -36,7 +36,7 @@ impl Model {
         })
     }
 
-    /// Whether `component` has yet to get a timer, or a message without a proof. No join may hold those.
+    /// Whether `component` has yet to get a timer or a message. A join holds those only behind an event to skip.
     pub fn has_outstanding_timer_or_message(&self, component: Actor) -> bool {
         let is_receiver = |message: &Message| {
             matches!(self.find_destination(message.target),

@@ -102,8 +102,6 @@ impl Model {
             state,
             received_proofs: Default::default(),
             ordered_delivery_count: 0,
-            has_created_join: false,
-            is_redelivery_requested: false,
         };
         let previous = self.components.insert(actor, component);
         assert!(previous.is_none(), "G1: spawn={actor} created two components");
@@ -135,14 +133,6 @@ impl Model {
             return;
         }
         let receiver = self.components.get_mut(&component).expect("the component exists");
-        if receiver.is_redelivery_requested && message.may_wait_for_join(receiver) {
-            // This can be the redelivery of its dead letter.
-            if let Some(message) = message.stream_position {
-                self.checker
-                    .observe(&Observation::Unconfirmed { message, may_be_delivered: false });
-            }
-            return;
-        }
         let is_overtaken = receiver.received_proofs.contains(&message.sender);
         assert!(!is_overtaken, "G6: a proof overtook {message:?}");
         let stream = self.streams.entry((message.sender, component)).or_default();

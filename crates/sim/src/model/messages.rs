@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use vatwork_abi::{
     Incarnation, LocalName, ModuleHash, NameKind, Value,
     services::{
-        REDELIVER_DEAD_LETTER, SPAWN, SpawnArguments, TERMINATE, TERMINATE_TREE, UPGRADE,
+        SPAWN, SpawnArguments, TERMINATE, TERMINATE_TREE, UPGRADE,
         UpgradeArguments, UpgradeOptions,
     },
 };
@@ -59,12 +59,6 @@ pub(super) struct Stream {
 impl Message {
     pub fn get_step(&self) -> Option<Step> {
         (self.kind != MessageKind::OtherAdminRequest).then(|| Step::from_value(&self.arguments))
-    }
-
-    /// Such a message is refused if it holds other events for too long.
-    pub fn may_wait_for_join(&self, receiver: &Component) -> bool {
-        receiver.has_created_join
-            && self.arguments.slots.iter().any(|slot| matches!(slot, Identity::Proof(_)))
     }
 
     /// A message that can fail can be redelivered, as a new message of another sender.
@@ -140,9 +134,6 @@ impl Model {
             }
             Identity::Admin(component) if method == TERMINATE => {
                 self.get_component_mut(component).is_termination_requested = true;
-            }
-            Identity::Admin(component) if method == REDELIVER_DEAD_LETTER => {
-                self.get_component_mut(component).is_redelivery_requested = true;
             }
             Identity::Admin(component) if method == TERMINATE_TREE => {
                 self.request_tree_termination(component)
@@ -231,7 +222,7 @@ impl Model {
             ("abandoned", is_abandoned),
             ("no_such_method", message.kind == MessageKind::MissingMethod),
             ("trapped", self.may_trap(step)),
-            ("failed", fails || may_be_cancelled || message.may_wait_for_join(owner)),
+            ("failed", fails || may_be_cancelled),
             ("invalid_arguments", fails),
         ];
         conditions.into_iter().filter_map(|(kind, holds)| holds.then_some(kind)).collect()

@@ -90,8 +90,6 @@ pub struct Component {
     /// The terminated components whose proofs it has received.
     received_proofs: FxHashSet<Actor>,
     ordered_delivery_count: u32,
-    has_created_join: bool,
-    is_redelivery_requested: bool,
 }
 
 /// A watch or a timer whose handler has not run.

@@ -185,7 +185,6 @@ impl Model {
             names.iter().map(|name| self.get_promise(component, *name)).collect();
         let awaits_own_result = matches!(promises[..], [only] if self.promises[only].creator == component
             && !matches!(self.promises[only].state, PromiseState::Resolved { .. }));
-        self.get_component_mut(component).has_created_join |= promises.len() > 1;
         let id = Step::from_value(&context).id;
         self.watchers.insert(id, Watcher { component, promises, context, awaits_own_result });
     }

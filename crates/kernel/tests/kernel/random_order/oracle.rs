@@ -290,12 +290,9 @@ impl<'a> Oracle<'a> {
                 check_event(Rule::UnorderedTimerFollowsLocalMessages, message, &[send]);
             }
         }
-        let has_joins = self.iter_watchers(step.actor).any(|(.., chains)| chains.len() > 1);
         for (watcher, watch, chains) in self.iter_watchers(step.actor).filter(|_| is_ordered) {
-            // A notification with a proof may wait for a join, and an error may be in back-off.
-            if chains.iter().all(Chain::is_fulfilled)
-                && !(has_joins && self.may_have_proof(watcher, &chains))
-            {
+            // An error may be in back-off.
+            if chains.iter().all(Chain::is_fulfilled) {
                 let causes =
                     Vec::from_iter(chains.iter().flat_map(Chain::iter_steps).chain([watch]));
                 check_event(Rule::TimerFollowsResults, watcher, &causes);

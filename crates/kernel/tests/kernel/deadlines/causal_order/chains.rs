@@ -202,3 +202,22 @@ fn proof_does_not_wait_for_a_watched_chain_that_grows_ahead_of_its_probe() {
     scenario.client.run_for(Duration::from_secs(1));
     assert_eq!(read_log(&mut scenario.client, scenario.escrow.root), [PROOF.to_string()]);
 }
+
+#[test]
+fn proof_follows_a_result_whose_follower_was_added_before_its_receiver_was_resumed() {
+    let mut scenario = Scenario::with_shards(3);
+    let [escrow, contract, relay] = [2, 3, 3].map(|shard| scenario.spawn_peer(shard));
+    scenario.escrow = escrow;
+    let [result, relayed_result] =
+        [contract, relay].map(|decider| scenario.create_promise(decider.root));
+    scenario.watch_result_and_proof(relayed_result, contract);
+    scenario.call(escrow.admin, SUSPEND, ());
+    scenario.resolve_and_terminate(contract);
+    scenario.client.run_for(Duration::from_secs(1));
+    scenario.client.broken_links.insert((3, 2));
+    scenario.call(relay.root, "follow", result);
+    scenario.call(escrow.admin, RESUME, ());
+    scenario.client.run_for(Duration::from_secs(1));
+    scenario.client.broken_links.clear();
+    assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
+}

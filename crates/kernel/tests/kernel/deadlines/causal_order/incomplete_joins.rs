@@ -1,5 +1,7 @@
 //! A proof follows a join that has its component's result, however long the other member takes.
 
+use vatwork_types::contents::PoisonEvent;
+
 use super::*;
 
 const OTHER_PROOF: Label = 3;
@@ -111,7 +113,7 @@ fn relayed_result_in_a_join_holds_its_callees_proof_and_no_other() {
 
 /// The notifier reports the contract's proof in a result or in a message, and then sends another message.
 #[test]
-fn notification_behind_a_join_holds_no_message_or_timer_but_a_message_does() {
+fn result_behind_a_join_holds_timers_and_a_message_also_holds_its_senders_next_one() {
     for [is_message, has_failover] in (0..4).map(|flags| [1, 2].map(|flag| flags & flag != 0)) {
         let (mut scenario, [contract, bank]) = create_join(3);
         let (escrow, notifier) = (scenario.escrow.root, scenario.spawn_peer(3).root);
@@ -129,11 +131,11 @@ fn notification_behind_a_join_holds_no_message_or_timer_but_a_message_does() {
         if has_failover {
             scenario.client.restart_leader(2);
         }
-        scenario.client.run_for(Duration::from_secs(if is_message { 8 } else { 30 }));
+        scenario.client.run_for(Duration::from_secs(30));
         scenario.call(bank.root, "resolve", ());
         let expected_labels = match is_message {
             true => [RESULT, PROOF, MESSAGE, TIMER],
-            false => [MESSAGE, TIMER, RESULT, PROOF],
+            false => [MESSAGE, RESULT, PROOF, TIMER],
         };
         assert_eq!(
             scenario.read_labels(),
@@ -156,13 +158,17 @@ fn create_waiting_messages(message_count: usize) -> (Scenario, Slot, Slot) {
     (scenario, bank.root, notifier)
 }
 
+fn find_skippable_event(scenario: &mut Scenario) -> Option<PoisonEvent> {
+    crate::incidents::read_queue(&mut scenario.client, scenario.escrow.root).poison_event
+}
+
 #[test]
-fn message_that_waits_for_a_join_is_refused_instead_of_stopping_timers_and_later_messages() {
+fn message_that_waits_for_a_join_is_delivered_before_timers_and_later_messages() {
     for [has_timer, has_message, has_failover] in
         (1..8).filter(|flags| flags & 3 != 0).map(|flags| [1, 2, 4].map(|flag| flags & flag != 0))
     {
         let (mut scenario, bank, notifier) = create_waiting_messages(1);
-        let (escrow, mut expected_labels) = (scenario.escrow, Vec::new());
+        let (escrow, mut expected_labels) = (scenario.escrow, vec![RESULT, PROOF]);
         scenario.client.run_for(Duration::from_secs(1));
         if has_message {
             scenario.call(notifier, "send", (escrow.root, MESSAGE..MESSAGE + 1));
@@ -175,32 +181,67 @@ fn message_that_waits_for_a_join_is_refused_instead_of_stopping_timers_and_later
         if has_failover {
             scenario.client.restart_leader(2);
         }
-        scenario.client.run_for(Duration::from_secs(11));
-        assert_eq!(scenario.read_labels(), expected_labels, "has_failover={has_failover}");
-        assert_eq!(scenario.client.inspect_owner(escrow.root).wait, None);
-        let [letter] = &scenario.client.list_dead_letters(escrow.root)[..] else {
-            panic!("expected one dead letter");
-        };
-        assert!(letter.cause.contains("incomplete join"), "{letter:?}");
-
-        // A redelivery follows the join too.
-        let arguments = DeadLetterArguments { sequence: letter.sequence };
-        scenario.call(escrow.admin, REDELIVER_DEAD_LETTER, arguments);
-        scenario.client.run_for(Duration::from_secs(1));
+        scenario.client.run_for(Duration::from_secs(60));
+        let wait = scenario.client.inspect_owner(escrow.root).summary.wait;
+        assert!(wait.is_some_and(|wait| wait.starts_with("the incomplete join")));
         scenario.call(bank, "resolve", ());
-        expected_labels.extend([RESULT, PROOF]);
-        assert_eq!(scenario.read_labels(), expected_labels);
+        assert_eq!(scenario.read_labels(), expected_labels, "has_failover={has_failover}");
+        assert_eq!(scenario.client.list_dead_letters(escrow.root), []);
         scenario.client.audit_state();
     }
 }
 
 #[test]
-fn timeouts_of_many_messages_that_wait_for_a_join_run_together() {
-    let (mut scenario, ..) = create_waiting_messages(50);
+fn operator_skips_one_message_that_waits_for_a_join_with_each_request() {
+    let (mut scenario, bank, notifier) = create_waiting_messages(2);
+    let escrow = scenario.escrow;
+    scenario.call(notifier, "send", (escrow.root, MESSAGE..MESSAGE + 1));
     scenario.set_timer(Duration::from_millis(100));
-    scenario.client.run_for(Duration::from_secs(11));
-    assert_eq!(read_log(&mut scenario.client, scenario.escrow.root), [TIMER.to_string()]);
-    assert_eq!(scenario.client.list_dead_letters(scenario.escrow.root).len(), 50);
+    for sequence in [1, 2] {
+        scenario.client.run_for(Duration::from_secs(1));
+        assert_eq!(read_log(&mut scenario.client, escrow.root), [""; 0]);
+        let event = find_skippable_event(&mut scenario).expect("a message waits");
+        assert!(event.cause.contains("incomplete join"), "{event:?}");
+        for is_repetition in [false, true] {
+            let arguments = SkipArguments { trap: Some(event.trap) };
+            let report: SkipReport = scenario.client.call_method(escrow.admin, SKIP, arguments);
+            assert_eq!(report, SkipReport { dead_letter: sequence, is_repetition });
+        }
+    }
+    assert_eq!(scenario.read_labels(), [MESSAGE, TIMER]);
+    assert_eq!(scenario.client.inspect_owner(escrow.root).wait, None);
+
+    // A redelivery follows the join too.
+    scenario.call(escrow.admin, REDELIVER_DEAD_LETTER, DeadLetterArguments { sequence: 1 });
+    scenario.client.run_for(Duration::from_secs(1));
+    scenario.call(bank, "resolve", ());
+    assert_eq!(scenario.read_labels(), [MESSAGE, TIMER, RESULT, PROOF]);
+    scenario.client.audit_state();
+}
+
+#[test]
+fn operator_skips_a_result_that_waits_for_a_join_and_a_monitor_holds_no_timer() {
+    let (mut scenario, [contract, bank]) = create_join(3);
+    let (escrow, notifier) = (scenario.escrow, scenario.spawn_peer(3).root);
+    let report = scenario.create_promise(notifier);
+    scenario.call(escrow.root, "watch_each", vec![(report, OTHER_PROOF)]);
+    watch_monitor(&mut scenario, contract, PROOF);
+    scenario.resolve_and_terminate(contract);
+    let proof = scenario.wait_for_proof(contract);
+    scenario.set_timer(Duration::from_millis(100));
+    scenario.client.run_for(Duration::from_secs(1));
+    assert_eq!(find_skippable_event(&mut scenario), None);
+    assert_eq!(scenario.read_labels(), [TIMER]);
+
+    scenario.call(notifier, "resolve", proof);
+    scenario.set_timer(Duration::from_millis(100));
+    scenario.client.run_for(Duration::from_secs(30));
+    assert_eq!(scenario.read_labels(), [TIMER]);
+    scenario.client.call_method::<SkipReport>(escrow.admin, SKIP, SkipArguments::default());
+    assert_eq!(scenario.read_labels(), [TIMER, TIMER]);
+    scenario.call(bank.root, "resolve", ());
+    assert_eq!(scenario.read_labels(), [TIMER, TIMER, RESULT, PROOF]);
+    scenario.client.audit_state();
 }
 
 #[test]
@@ -212,7 +253,7 @@ fn message_that_holds_no_other_event_waits_for_a_join_without_a_timeout() {
 }
 
 #[test]
-fn outage_does_not_count_toward_the_timeout_of_a_message_that_waits_for_a_join() {
+fn message_with_a_proof_waits_for_an_outage_and_then_for_a_join() {
     let mut scenario = Scenario::with_shards(4);
     let [escrow, contract, notifier, bank] = [2, 3, 3, 4].map(|shard| scenario.spawn_peer(shard));
     scenario.escrow = escrow;
