@@ -29,7 +29,7 @@ impl TestCluster {
     }
 
     /// Fails every shard over to a leader with `storage_quota_bytes`. With 0, every delivery that
-    /// grows its component traps.
+    /// grows its component waits, or traps if it is the test's own call.
     pub fn restart_with_storage_quota(&mut self, storage_quota_bytes: u64) {
         self.factory.config.storage_quota_bytes = storage_quota_bytes;
         for shard in 1..=self.factory.component_shard_count {

@@ -476,7 +476,7 @@ pub struct ComponentDetails {
     pub history: Vec<UpgradeRecord>,
     pub tables: TableSizes,
     pub storage: StorageUsage,
-    /// The shard or the join that a proof, an ordered timer or the exit of the component waits for.
+    /// The shard, join, promise or quota that an event or the exit of the component waits for.
     pub wait: Option<String>,
     /// The latest few that the shard's leader remembers, oldest first.
     #[serde(default)]

@@ -236,15 +236,21 @@ impl Kernel {
         };
         let mut check_quota =
             |bytes| scope.check_storage_quota(bytes, delivery.lane, &delivery.purpose);
+        // `None` unless the delivery exceeds a quota.
         let (result, is_disk_limited) = if let Ok(None) = result
             && let Err(message) = check_quota(quota_bytes)
         {
-            (Err(message), check_quota(trap_quota_bytes).is_ok())
+            (Err(message), Some(check_quota(trap_quota_bytes).is_ok()))
         } else {
-            (result, false)
+            (result, None)
         };
         self.store.add_cost(fuel_used.min(self.config.execution_limits.slice_fuel) / FUEL_PER_NS);
         delivery.transaction.guest_cost_ns = fuel_used / FUEL_PER_NS;
+        if let (Err(cause), Some(false), Purpose::Event) = (&result, is_disk_limited, &delivery.purpose)
+            && self.can_wait_for_quota(component, delivery.lane)
+        {
+            return self.wait_for_quota(component, delivery.lane, cause.clone());
+        }
         let result = result.map(|abort| match delivery.purpose {
             Purpose::Event => self
                 .refuse_large_result(&delivery.transaction, abort.as_ref(), delivery.lane)
@@ -268,7 +274,7 @@ impl Kernel {
             self.store.count_copy(transaction.get_staged_bytes() + output_bytes);
         }
         match (purpose, rejection) {
-            _ if is_disk_limited => self.wait_for_disk_space(component, quota_bytes),
+            _ if is_disk_limited == Some(true) => self.wait_for_disk_space(component, quota_bytes),
             (Purpose::Event, None) => self.commit_event(component, lane, transaction),
             (Purpose::Event, Some(rejection)) => {
                 self.fail_event(component, lane, &transaction, rejection)

@@ -38,11 +38,19 @@ pub struct Poison {
 impl Kernel {
     /// Finds the event that a skip would turn into a dead letter.
     pub(crate) fn find_poison(&mut self, component: HolderId) -> Option<Poison> {
-        self.find_trapped_event(component).or_else(|| {
-            let (lane, cause) = self.find_join_blocked_lane(component)?;
+        let poison = self.find_trapped_event(component).or_else(|| {
+            let (lane, wait) = (self.find_quota_blocked_lane(component))
+                .or_else(|| self.find_join_blocked_lane(component))?;
             let sequence = self.store.get_usage(component).last_dead_letter_sequence + 1;
+            let cause = format!("it waits for {wait}");
             Some(Poison { lane, trap: WAIT_NUMBER_OFFSET + sequence, cause })
-        })
+        })?;
+        if let Event::Notification { watcher, .. } = *self.store.peek_event(component, poison.lane)
+            && self.is_watcher_cancelled(component, watcher)
+        {
+            return None;
+        }
+        Some(poison)
     }
 
     /// `None` unless the trap of an event has suspended `component`.
@@ -52,11 +60,6 @@ impl Kernel {
             return None;
         };
         let (lane, cause) = (row.trapped_lane?, reason.clone());
-        if let Event::Notification { watcher, .. } = *self.store.peek_event(component, lane)
-            && self.is_watcher_cancelled(component, watcher)
-        {
-            return None;
-        }
         Some(Poison { lane, trap: self.store.get_usage(component).trap_count, cause })
     }
 
@@ -73,7 +76,7 @@ impl Kernel {
                 return Ok(SkipReport { dead_letter: last.dead_letter, is_repetition: true });
             }
             (None, ..) => {
-                "no event has suspended the component by a trap, or waits for a join; resume it without a skip".to_owned()
+                "no event has suspended the component by a trap, or waits for a join or the storage quota; resume it without a skip".to_owned()
             }
             (Some(poison), None, Some(last)) => format!(
                 "an earlier skip has made dead letter {}, and this request may repeat it. Another event has now \

@@ -103,6 +103,7 @@ impl LeaderStateMachine for Kernel {
         self.free_new_garbage();
         self.scheduler.begin_slice(now.monotonic);
         let report = self.run_steps(budget);
+        self.review_quota_waits();
         self.record_slice_load(report.foreground_cost + report.background_cost);
         self.evict_rows();
         report

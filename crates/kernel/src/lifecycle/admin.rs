@@ -129,6 +129,7 @@ impl Kernel {
         if matches!(previous, Status::Suspended { .. }) {
             self.repeat_proof_flushes(component);
         }
+        self.release_quota_waits(component);
         self.scheduler.wake_component(component);
     }
 

@@ -228,6 +228,7 @@ impl Kernel {
             self.lifecycle.failed_migrations.remove(&component);
             self.lifecycle.unmeasured_pause = Some((component, plan.pause_start));
         }
+        self.release_quota_waits(component);
         if is_resumed {
             self.repeat_proof_flushes(component);
         }

@@ -64,6 +64,7 @@ impl Kernel {
 
     /// Forgets the volatile state of the flushes and timers of `component`, whose rows are about to be exported.
     pub(crate) fn unload_ordering(&mut self, component: HolderId) {
+        self.release_quota_waits(component);
         self.unload_timers(component);
         self.end_timer_flushes(component);
         self.discard_flushes(component);
@@ -79,9 +80,10 @@ impl Kernel {
         self.load_imported_timers(component);
     }
 
-    /// Says what a proof, an ordered timer or the exit of `component` waits for.
+    /// Says what an event, a proof, an ordered timer or the exit of `component` waits for.
     pub(crate) fn describe_wait(&mut self, component: HolderId) -> Option<String> {
-        (self.describe_sender_flush(component))
+        (self.find_quota_blocked_lane(component).map(|(_, wait)| wait))
+            .or_else(|| self.describe_sender_flush(component))
             .or_else(|| self.describe_flush(component))
             .or_else(|| self.describe_awaited_join(component))
     }

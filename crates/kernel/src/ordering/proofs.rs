@@ -77,10 +77,12 @@ impl ProofOrder {
     }
 }
 
-/// What no delivery of the waiting component can end.
+/// Why a lane cannot have its turn.
 pub enum Wait {
     Flush(FlushTicket),
     Join(JoinWait),
+    /// An event that has to run first [waits for the storage quota](crate::quota::waits).
+    Quota,
 }
 
 pub struct JoinWait {
@@ -326,6 +328,11 @@ impl Kernel {
         component: HolderId,
         lane: Lane,
     ) -> Result<Lane, Wait> {
+        let lane = self.find_preceding_lane(component, lane)?;
+        if self.quota_waits.is_waiting(component, lane) { Err(Wait::Quota) } else { Ok(lane) }
+    }
+
+    fn find_preceding_lane(&mut self, component: HolderId, lane: Lane) -> Result<Lane, Wait> {
         if lane != Lane::Timers || self.has_trapped(component, lane) {
             return self.follow_prerequisites(component, lane);
         }
@@ -367,6 +374,7 @@ impl Kernel {
     pub(crate) fn hold_waiting_lane(&mut self, component: HolderId, lane: Lane, wait: Wait) {
         match wait {
             Wait::Flush(flush) => flush.add_held_lane(lane),
+            Wait::Quota => self.quota_waits.add_held_lane(component, lane),
             Wait::Join(JoinWait { name, blocking_event }) => {
                 self.ordering.watches.add_join_waiter(component, name, lane, blocking_event)
             }
@@ -515,8 +523,7 @@ impl Kernel {
             self.find_head_position(component, lane) == Some(position)
                 && !self.store.peek_event(component, lane).list_proofs().is_empty()
         })?;
-        let join = self.describe_join(component, name)?;
-        Some((position.0, format!("it has a proof, which waits for {join}")))
+        Some((position.0, self.describe_join(component, name)?))
     }
 
     /// `component` is about to run again. A promise may have got a follower since the flushes of its proofs.

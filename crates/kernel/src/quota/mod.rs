@@ -7,6 +7,7 @@
 
 pub mod disk_limits;
 pub mod payers;
+pub mod waits;
 
 use serde::Serialize;
 use vatwork_abi::{Outcome, Value};

@@ -1,4 +1,4 @@
-//! Traps a transaction that would grow its component's storage past the quota.
+//! Detects a transaction that would grow its component's storage past the quota.
 
 use vatwork_abi::{LocalName, limits::MAX_BODY_BYTES};
 

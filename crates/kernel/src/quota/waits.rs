@@ -1,0 +1,99 @@
+//! Holds an event whose delivery would exceed its component's storage quota. See
+//! `journal/bugs/storage-quota-skips-message.md`.
+//!
+//! The delivery is discarded, and the event stays at the head of its lane. So whatever must follow it waits too: its
+//! sender's later messages, that sender's proof, and the ordered timers. Other lanes run, and can free storage.
+//!
+//! All of this is volatile: a new leader runs the event again, with its own quota.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use vatwork_types::MonotonicTime;
+
+use crate::{
+    Kernel,
+    identity::HolderId,
+    storage::rows::{Event, Lane},
+};
+
+/// The least time before a fall in the usage repeats a discarded delivery.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct QuotaWait {
+    /// Why the head of each lane was discarded.
+    causes: BTreeMap<Lane, String>,
+    /// Those lanes, and the ones that must follow them.
+    held_lanes: BTreeSet<Lane>,
+    /// The highest usage at which a delivery was discarded.
+    used_bytes: u64,
+    retry_time: MonotonicTime,
+}
+
+#[derive(Default)]
+pub struct QuotaWaits(BTreeMap<HolderId, QuotaWait>);
+
+impl QuotaWaits {
+    pub fn is_waiting(&self, component: HolderId, lane: Lane) -> bool {
+        self.0.get(&component).is_some_and(|wait| wait.causes.contains_key(&lane))
+    }
+
+    /// Records that `lane` is held behind a waiting one.
+    pub fn add_held_lane(&mut self, component: HolderId, lane: Lane) {
+        self.0.get_mut(&component).expect("a lane waits").held_lanes.insert(lane);
+    }
+}
+
+impl Kernel {
+    /// A client's call is rejected instead, because its session stores that outcome. If it waited, the client could not
+    /// make the calls that free storage.
+    pub(crate) fn can_wait_for_quota(&mut self, component: HolderId, lane: Lane) -> bool {
+        !matches!(self.store.peek_event(component, lane), Event::Message(message)
+            if message.sender.holder.is_session() && message.reply.is_some())
+    }
+
+    /// The delivery of the head of `lane` has been discarded because of `cause`.
+    pub(crate) fn wait_for_quota(&mut self, component: HolderId, lane: Lane, cause: String) {
+        self.close_bypass();
+        self.scheduler.hold_lane(component, lane);
+        let used_bytes = self.store.get_usage(component).get_total_bytes();
+        let id = self.get_component_id(component);
+        let wait = self.quota_waits.0.entry(component).or_insert_with(|| {
+            tracing::warn!(component = %id, cause, "a delivery waits for its storage quota");
+            QuotaWait { retry_time: self.now.monotonic + RETRY_DELAY, ..QuotaWait::default() }
+        });
+        wait.used_bytes = wait.used_bytes.max(used_bytes);
+        wait.causes.insert(lane, cause);
+        wait.held_lanes.insert(lane);
+    }
+
+    /// Repeats the deliveries of each component whose usage has fallen. Only a slice changes a usage, so no timer polls.
+    pub(crate) fn review_quota_waits(&mut self) {
+        for component in Vec::from_iter(self.quota_waits.0.keys().copied()) {
+            let QuotaWait { used_bytes, retry_time, .. } = self.quota_waits.0[&component];
+            if self.store.get_usage(component).get_total_bytes() >= used_bytes {
+                continue;
+            }
+            match retry_time <= self.now.monotonic {
+                true => self.release_quota_waits(component),
+                false => self.scheduler.schedule_wake(component, retry_time),
+            }
+        }
+    }
+
+    /// Makes the waiting events of `component` run again.
+    pub(crate) fn release_quota_waits(&mut self, component: HolderId) {
+        for lane in self.quota_waits.0.remove(&component).unwrap_or_default().held_lanes {
+            self.scheduler.release_lane(component, lane);
+        }
+    }
+
+    /// Finds a lane whose head waits for the quota, and describes that wait.
+    pub(crate) fn find_quota_blocked_lane(&self, component: HolderId) -> Option<(Lane, String)> {
+        let (lane, cause) = self.quota_waits.0.get(&component)?.causes.first_key_value()?;
+        Some((*lane, format!("its storage quota: {cause}")))
+    }
+}
