@@ -251,12 +251,6 @@ impl Kernel {
         {
             return self.wait_for_quota(component, delivery.lane, cause.clone());
         }
-        let result = result.map(|abort| match delivery.purpose {
-            Purpose::Event => self
-                .refuse_large_result(&delivery.transaction, abort.as_ref(), delivery.lane)
-                .or(abort),
-            _ => abort,
-        });
         if matches!((&result, &delivery.purpose), (Ok(None), Purpose::Event)) {
             if !self.admit_transaction(&delivery.transaction, delivery.lane) {
                 return;

@@ -1,26 +1,23 @@
 //! Charges each session, and the client that opened it, for what it stores or makes others store.
 //! See `journal/design/session-quotas.md`.
 //!
-//! Invariant: the outcome of a call that has committed is stored. A quota acts only before the commit: it refuses a new
-//! command, rolls back a call's first delivery, or delays a delivery.
+//! Invariant: a saved call is delivered, and its outcome is stored. A quota only refuses a new command, or delays a
+//! delivery.
 //!
 //! A session's usage is computed from counts that its rows keep anyway. Only a large result adds a
 //! write, and the client's account follows the usage in steps of [`ACCOUNT_STEP_BYTES`].
 
-use vatwork_abi::Rejection;
 use vatwork_types::{ClientId, TokenId, session::CommandId};
 
 use crate::{
     Kernel,
-    delivery::routing::create_failure,
-    identity::{HolderId, Identity, PromiseId, Sender},
-    promises::get_outcome_bytes,
+    identity::{HolderId, PromiseId, Sender},
     quota::{IMPORT_BYTES, RESULT_BYTES, ROW_BYTES, get_excess_result_bytes},
     storage::{
-        rows::{ClientAccount, CommandResult, Event, Garbage, Lane, SessionDetails},
+        rows::{ClientAccount, CommandResult, Garbage, SessionDetails},
         schema::{ClientAccountKey, SessionDetailsKey, SessionKey, UsageKey},
     },
-    transaction::{Transaction, check_limit},
+    transaction::check_limit,
 };
 
 /// The charge for a session's own rows, apart from the three copies of its key.
@@ -95,39 +92,6 @@ impl Kernel {
     pub(super) fn check_watch_quota(&mut self, session: HolderId) -> Result<(), String> {
         let client_bytes = self.update_account(session).client_total;
         self.check_client_quota(client_bytes).and(self.check_session_quota(session))
-    }
-
-    /// Returns the rejection that rolls back the delivery of the head of `lane`, if that gives a large result to a
-    /// session of this shard whose client is above its quota. `abort` is the delivery's own rejection. Only a call's first
-    /// delivery can be refused, because a later one may have to complete what an earlier one has committed.
-    pub(crate) fn refuse_large_result(
-        &mut self,
-        transaction: &Transaction,
-        abort: Option<&Rejection<Identity>>,
-        lane: Lane,
-    ) -> Option<Rejection<Identity>> {
-        let (promise, result_bytes) = match abort {
-            Some(rejection) => (None, get_outcome_bytes(&Err(rejection.clone()))),
-            None => (transaction.iter_resolutions())
-                .map(|(resolver, outcome)| (Some(resolver.promise), get_outcome_bytes(outcome)))
-                .max_by_key(|(_, result_bytes)| *result_bytes)?,
-        };
-        if result_bytes as u64 <= RESULT_BYTES {
-            return None;
-        }
-        let Event::Message(message) = self.store.peek_event(transaction.get_holder(), lane) else {
-            return None;
-        };
-        let (sender, reply) = (message.sender, message.reply?);
-        let session = self.find_local_sender(sender).filter(|holder| holder.is_session())?;
-        self.store
-            .get(SessionKey(session))
-            .filter(|_| promise.is_none_or(|id| id == reply.promise))?;
-        let client_bytes = self.update_account(session).client_total;
-        let cause = self.check_client_quota(client_bytes).err()?;
-        Some(create_failure(&format!(
-            "the call with result_bytes={result_bytes} was rolled back: {cause}"
-        )))
     }
 
     /// The outcome of `promise` is stored at any usage, because its call has committed. If the client's outcomes
