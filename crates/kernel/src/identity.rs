@@ -401,8 +401,9 @@ pub struct Message {
     pub trace: Trace,
     /// Set if the message responds to a rejection.
     pub retry: RetryChain,
-    /// How many target promises have forwarded this message. Redelivery to an `Admin` sets it too.
+    /// How many target promises have forwarded this message, up to `MAX_FORWARD_COUNT`. Redelivery to an `Admin` sets it too.
     pub forward_count: u8,
+    pub checkpoint: Option<Box<crate::promises::chains::Checkpoint>>,
     /// The token of a session's message: see [`Self::set_token`]. In a queued message that carries a proof,
     /// format versions 1 and 2 stored an index of the notification lane instead, which is not read.
     pub preceding_notification_end: u64,
@@ -428,6 +429,7 @@ impl Message {
             trace,
             retry,
             forward_count,
+            checkpoint: None,
             preceding_notification_end,
         }
     }

@@ -7,7 +7,7 @@ use vatwork_abi::Value;
 
 use super::{Identity, Message, Resolver, RetryChain, Sender};
 use crate::flow_control::downstream::Trace;
-use crate::quota::payers::Payer;
+use crate::{promises::chains::Checkpoint, quota::payers::Payer};
 
 #[derive(Serialize, Deserialize)]
 struct StoredMessage<'a> {
@@ -29,6 +29,7 @@ enum StoredReply {
     Call(Resolver),
     PaidOneWay(Payer),
     PaidCall(Resolver, Payer),
+    InLongChain(Option<Resolver>, Payer, Checkpoint),
 }
 
 impl Serialize for Message {
@@ -37,6 +38,7 @@ impl Serialize for Message {
             sender, target, trace, retry, forward_count, preceding_notification_end, ..
         } = *self;
         let reply = match (self.reply, self.payer) {
+            (reply, payer) if let Some(checkpoint) = &self.checkpoint => StoredReply::InLongChain(reply, payer, **checkpoint),
             (None, Payer::Sender) => StoredReply::OneWay,
             (Some(resolver), Payer::Sender) => StoredReply::Call(resolver),
             (None, payer) => StoredReply::PaidOneWay(payer),
@@ -70,16 +72,22 @@ impl<'de> Deserialize<'de> for Message {
             preceding_notification_end,
             ..
         } = stored;
+        let mut checkpoint = None;
         let (reply, payer) = match stored.reply {
             StoredReply::OneWay => (None, Payer::Sender),
             StoredReply::Call(resolver) => (Some(resolver), Payer::Sender),
             StoredReply::PaidOneWay(payer) => (None, payer),
             StoredReply::PaidCall(resolver, payer) => (Some(resolver), payer),
+            StoredReply::InLongChain(reply, payer, stored_checkpoint) => {
+                checkpoint = Some(Box::new(stored_checkpoint));
+                (reply, payer)
+            }
         };
         let (method, arguments) = (stored.method.into_owned(), stored.arguments.into_owned());
         Ok(Self {
             sender,
             payer,
+            checkpoint,
             target,
             method,
             arguments,

@@ -41,13 +41,18 @@ pub struct Forwarding {
 }
 
 impl Forwarding {
+    /// Whether `promise` is in the backlog of `sender`.
+    pub(super) fn has_messages(&self, sender: Sender, promise: PromiseId) -> bool {
+        self.message_ends.contains_key(&(sender, promise))
+    }
+
     pub fn get_first_promise(&self, sender: Sender) -> Option<PromiseId> {
         self.backlogs.get(&sender)?.front().copied()
     }
 }
 
 /// The value of `promise`, if that is a single reference or promise.
-fn get_forwarding_slot(promise: &Promise) -> Option<Identity> {
+pub(super) fn get_forwarding_slot(promise: &Promise) -> Option<Identity> {
     promise.outcome.as_ref()?.as_ref().ok()?.as_slot().copied()
 }
 
@@ -66,9 +71,12 @@ impl Kernel {
         keys.any(|component| counts.contains_key(&(message.sender, component))).then_some(first)
     }
 
-    /// Returns `message` if its sender has no backlog that it has to follow.
+    /// Returns `message` if its sender has no backlog that it has to follow, and one step can forward it.
     pub(crate) fn queue_behind_backlog(&mut self, message: Box<Message>) -> Option<Box<Message>> {
         for _ in 0..FORWARDED_COUNT_PER_SEND {
+            if self.find_long_chain(message.sender, message.target, None).is_some() {
+                break;
+            }
             let Some(first) = self.find_preceding_promise(&message) else {
                 return Some(message);
             };
@@ -158,6 +166,9 @@ impl Kernel {
                 Some(first) if is_ordered && first != promise => promise = first,
                 _ => break,
             }
+        }
+        if self.advance_queued_message(promise) {
+            return;
         }
         let index = self.store.get_promise(promise).messages.start;
         let message = self.pop_queued_message(promise);

@@ -4,6 +4,7 @@
 //! which subscribes once, when something there first waits for it. A settled promise forwards the
 //! messages that were sent to it before it notifies any subscriber.
 
+pub mod chains;
 pub mod cycles;
 pub mod forwarding;
 pub mod origins;
@@ -285,7 +286,7 @@ impl Kernel {
 
     fn forward_message(&mut self, promise: PromiseId, mut message: Box<Message>) {
         let target = match &self.store.get_promise(promise).outcome {
-            Some(Ok(value)) => find_forwarding_target(value, message.forward_count),
+            Some(Ok(value)) => find_forwarding_target(value, message.is_in_cycle(promise)),
             _ => {
                 let cause = self.copy_outcome(promise).expect_err("promise is rejected");
                 Err(wrap_rejection("the target promise was rejected", cause))
@@ -298,7 +299,7 @@ impl Kernel {
                 self.retain_identity(&target);
                 self.adjust_promise(promise, -1);
                 message.target = target;
-                message.forward_count += 1;
+                message.record_forward(promise);
                 self.route_message(message);
             }
             Err(rejection) => {
@@ -316,12 +317,10 @@ impl Kernel {
 
 fn find_forwarding_target(
     value: &Value<Identity>,
-    forward_count: u8,
+    is_in_cycle: bool,
 ) -> Result<Identity, Rejection<Identity>> {
     match value.as_slot() {
-        Some(Identity::Promise(_)) if forward_count >= MAX_FORWARD_COUNT => Err(create_failure(
-            &format!("the chain of target promises exceeds max_length={MAX_FORWARD_COUNT}"),
-        )),
+        Some(Identity::Promise(_)) if is_in_cycle => Err(create_failure("the target promises are fulfilled with each other, in a cycle")),
         Some(
             target @ (Identity::Object(_)
             | Identity::Promise(_)
