@@ -441,7 +441,7 @@ pub struct ComponentSummary {
     /// For how long a move would stop it. 0 once it has terminated.
     #[serde(default)]
     pub estimated_pause_ms: u64,
-    /// Like [`ComponentDetails::wait`], but only while it has queued events.
+    /// Like [`ComponentDetails::wait`], but only for its queued events, or for a message that withholds its proof.
     #[serde(default)]
     pub wait: Option<String>,
 }

@@ -216,7 +216,10 @@ impl Kernel {
         let usage = self.store.get_usage(holder);
         let (pending_rejection_count, pending_cleanup_count) = self.count_unswept_rows(holder);
         let has_events = self.scheduler.get_queue_length(holder) > 0;
-        let wait = has_events.then(|| self.describe_wait(holder)).flatten();
+        let wait = match status {
+            ComponentStatus::Terminated { .. } => self.describe_message_wait(holder),
+            _ => has_events.then(|| self.describe_wait(holder)).flatten(),
+        };
         let ancestry = self.store.get(TreeMemberKey(holder)).map(|member| &member.ancestry);
         Some(ComponentSummary {
             parent: ancestry.map(|ancestry| ancestry.parent),

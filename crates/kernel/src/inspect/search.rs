@@ -13,8 +13,8 @@ use crate::{
     identity::{HolderId, HolderKind},
     storage::{
         Key, KeyPart, KeyRange, encode,
-        rows::Component,
-        schema::{ComponentKey, DeadLetterKey, LiveComponentKey, RouteKey},
+        rows::{Component, SweepPhase},
+        schema::{ComponentKey, DeadLetterKey, LiveComponentKey, RouteKey, SweepKey},
     },
 };
 
@@ -34,10 +34,11 @@ fn matches_summary(filter: &ComponentFilter, summary: &ComponentSummary) -> bool
     let has_letters = summary.dead_letter_count > 0;
     let is_listed = match (&summary.status, filter.exits) {
         (ComponentStatus::Terminated { .. }, ExitFilter::None) => false,
-        (ComponentStatus::Terminated { .. }, ExitFilter::WithDeadLetters) => has_letters,
+        (ComponentStatus::Terminated { .. }, ExitFilter::WithDeadLetters) => has_letters || summary.wait.is_some(),
         _ => has_letters || HolderId::from_home(summary.component) != HolderId::KERNEL,
     };
     let has_problem = has_letters
+        || summary.wait.is_some()
         || summary.queued_event_count + summary.incarnation_trap_count > 0
         || matches!(summary.status, ComponentStatus::Suspended { .. });
     is_listed
@@ -84,6 +85,7 @@ impl Kernel {
     ) -> ComponentPage {
         let (rows, range) = match cursor.first().copied() {
             Some(DeadLetterKey::TAG) => self.read_terminated_letter_owners(cursor),
+            Some(SweepKey::TAG) => self.read_waiting_exits(cursor, limit),
             Some(LiveComponentKey::TAG) => self.read_live_rows(cursor, filter.exits, limit),
             None if filter.exits != ExitFilter::All && self.is_live_index_complete() => {
                 self.read_live_rows(cursor, filter.exits, limit)
@@ -115,7 +117,7 @@ impl Kernel {
         cursor: Vec<u8>,
     ) -> ComponentPage {
         let home = self.shard;
-        if cursor.first() == Some(&DeadLetterKey::TAG) {
+        if matches!(cursor.first(), Some(&(DeadLetterKey::TAG | SweepKey::TAG))) {
             let mut page = self.search_components(filter, cursor, SEARCH_PAGE_LENGTH);
             page.components.retain(|summary| summary.component.shard == home);
             return page;
@@ -212,6 +214,20 @@ impl Kernel {
             };
             range.start = KeyRange::from_prefix::<DeadLetterKey>(holder).end;
             if self.store.get_live_incarnation(holder).is_none() && !self.is_exporting(holder) {
+                rows.push((holder, self.store.get_component(holder).clone()));
+            }
+        }
+        if range.is_empty() {
+            range = KeyRange::from_prefix::<SweepKey>(());
+        }
+        (rows, range)
+    }
+
+    /// The terminated components without a proof, except those that their dead letters have listed.
+    fn read_waiting_exits(&mut self, cursor: Vec<u8>, limit: usize) -> (Vec<(HolderId, Component)>, KeyRange) {
+        let (mut rows, mut range) = (Vec::new(), get_remaining_range::<SweepKey>(cursor));
+        for (SweepKey(holder, phase, _), _) in self.store.scan_bounded_page(&mut range, limit) {
+            if phase == SweepPhase::FinalMessages && self.store.get_usage(holder).dead_letter_count == 0 {
                 rows.push((holder, self.store.get_component(holder).clone()));
             }
         }

@@ -59,6 +59,12 @@ impl Kernel {
                 self.handle_dead_letter_request(component)
             }
             (_, services::TERMINATE_TREE) => return self.run_tree_termination(component),
+            (Status::Terminated { has_proof: false, .. }, services::TERMINATE) => {
+                decode_arguments(self.store.peek_message(component, Lane::Admin)).and_then(|_: TerminateArguments| {
+                    let was_waiting = self.end_message_wait(component);
+                    was_waiting.then_some(()).ok_or_else(|| create_failure(&ServiceError::AlreadyTerminated))
+                })
+            }
             (Status::Terminated { .. }, _) => Err(create_failure(&ServiceError::AlreadyTerminated)),
             (_, services::SKIP) => {
                 let outcome = self.handle_skip_request(component);

@@ -21,6 +21,7 @@ pub mod sweeper;
 pub mod termination;
 pub mod upgrade;
 mod upgrade_check;
+mod waiting_messages;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -40,6 +40,7 @@ pub struct Sweeper {
     /// The holders whose first job waits for an acknowledgement or a settlement.
     waiting_holders: BTreeSet<HolderId>,
     pub(super) windows: FxHashMap<HolderId, RejectionWindow>,
+    pub(super) own_promises: FxHashMap<HolderId, super::waiting_messages::OwnPromises>,
     pub(super) retry_windows: RetryWindows,
     pub(super) rejection_queues: RejectionQueues,
     pub(super) feeder_gate: FeederGate,
@@ -284,8 +285,10 @@ impl Kernel {
     }
 
     fn check_final_messages(&mut self, component: HolderId, job: &mut Sweep) -> TaskState {
-        let is_waiting =
-            self.await_final_messages(component, job) == AcknowledgementStatus::Awaited;
+        let is_waiting = match self.await_waiting_messages(component, job) {
+            Some(state) => state == TaskState::Idle,
+            None => self.await_final_messages(component, job) == AcknowledgementStatus::Awaited,
+        };
         self.sweeper.waiting_holders.extend(is_waiting.then_some(component));
         TaskState::from_readiness(!is_waiting)
     }

@@ -2,8 +2,9 @@
 //! the promises that it has settled in its own shard. Its proof exists once its messages and results are then saved
 //! in the receiving shards. Until then its monitors stay pending and its inbox is held.
 //!
-//! The proof does not wait for messages whose target promise is unresolved, because that promise
-//! may never settle. Such a message is refused when it does, so that none follows the proof.
+//! After an exit, the proof also [waits](super::waiting_messages) for the messages whose target promise is unresolved.
+//! That promise may never settle, so `Admin.terminate` does not wait for them. Such a message is refused when its
+//! promise settles, so that none follows the proof.
 
 use vatwork_abi::{Rejection, Value};
 
@@ -79,8 +80,11 @@ impl Kernel {
         status
     }
 
-    /// Names a shard whose acknowledgement the proof of `component` waits for.
+    /// Names a promise, or a shard whose acknowledgement, the proof of `component` waits for.
     pub(crate) fn describe_exit_wait(&mut self, component: HolderId) -> Option<String> {
+        if let Some(wait) = self.describe_message_wait(component) {
+            return Some(wait);
+        }
         let job = self.store.get(SweepKey(component, SweepPhase::FinalMessages, WHOLE_HOLDER))?;
         Some(format!("shard={}, to acknowledge its last messages", job.unacknowledged.first()?.0))
     }
@@ -97,7 +101,9 @@ impl Kernel {
             }
             Status::Terminated { has_proof: false, .. } => {
                 let key = SweepKey(holder, SweepPhase::FinalMessages, WHOLE_HOLDER);
-                self.store.get_mut(key).expect("a job issues the proof").unacknowledged.clear();
+                let job = self.store.get_mut(key).expect("a job issues the proof");
+                job.unacknowledged.clear();
+                job.restart_message_scan();
                 Ok(())
             }
             _ => Ok(()),

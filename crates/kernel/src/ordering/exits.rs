@@ -81,6 +81,9 @@ impl Kernel {
         });
         let is_last = slot.is_none();
         self.review_awaited_dependency(component, promise, is_last);
+        if let Dependent::Message(_) = dependent {
+            self.resume_waiting_sweep(component);
+        }
     }
 
     /// Returns whether each dependency of the terminated `component` is undecided or has served it. If not, its sweep

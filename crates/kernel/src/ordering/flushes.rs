@@ -210,16 +210,18 @@ impl Kernel {
         shards.filter(|shard| *shard != self.shard).collect()
     }
 
+    pub(crate) fn may_have_dependencies(&self, component: HolderId) -> bool {
+        component.epoch != self.names.get_epoch()
+            || self.ordering.flushes.dependent_components.contains(&component)
+    }
+
     fn is_flush_empty(&mut self, component: HolderId, kind: FlushKind) -> bool {
         if !self.list_queried_shards(component, kind).is_empty() {
             return false;
         }
         let index = self.ordering.watches.find_index(component).filter(|index| index.is_complete());
         match (kind, index) {
-            (FlushKind::Dependencies, _) => {
-                component.epoch == self.names.get_epoch()
-                    && !self.ordering.flushes.dependent_components.contains(&component)
-            }
+            (FlushKind::Dependencies, _) => !self.may_have_dependencies(component),
             (_, None) => !self.has_watchers(component),
             (FlushKind::Watches, Some(index)) => !index.has_watches(),
             (FlushKind::SettledWatches, Some(index)) => {

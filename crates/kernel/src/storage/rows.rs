@@ -581,7 +581,7 @@ pub enum SweepPhase {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Sweep {
-    /// The start of the job's rows. Those before `remaining` are already released.
+    /// The start of the job's rows. Those before `remaining` are already released, or for `FinalMessages` examined.
     #[serde(with = "serde_bytes")]
     pub first_key: Vec<u8>,
     pub remaining: KeyRange,

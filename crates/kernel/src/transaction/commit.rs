@@ -77,6 +77,7 @@ impl Kernel {
         self.update_tree_storage(component);
         if let Some(reason) = changes.exit_reason.take() {
             self.terminate_component(component, reason);
+            self.begin_message_wait(component);
         }
         self.executions.spare_changes = changes.recycle();
     }

@@ -66,8 +66,8 @@ impl Scope<'_> {
         Ok(result)
     }
 
-    /// Termination cancels a message to an unresolved promise. A delivery that sent one and exited
-    /// would thus take effect only in part.
+    /// A message to an unresolved promise withholds its sender's proof. A delivery that sends one and exits
+    /// is refused before that can happen.
     pub(super) fn check_final_messages(&mut self) -> Result<(), Trap> {
         let changes = &self.transaction.changes;
         if changes.exit_reason.is_none() {

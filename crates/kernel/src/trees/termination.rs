@@ -242,7 +242,7 @@ impl Kernel {
         match self.store.get_component(component).status {
             // Its spawn request runs again, and is refused.
             Status::Spawning => self.scheduler.wake_component(component),
-            Status::Terminated { .. } => {}
+            Status::Terminated { .. } => _ = self.end_message_wait(component),
             _ => self.terminate_component(component, reason.to_owned()),
         }
     }
