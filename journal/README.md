@@ -221,6 +221,7 @@ open bugs.
 - [Clients lost the cluster, and libraries' defaults ended connections](bugs/client-and-gateway-defaults.md)
 - [Every client endpoint in one failure domain](bugs/client-endpoints.md)
 - [One client token could exhaust a node's memory](bugs/client-memory.md)
+- [The client's quota rolled back saved calls](bugs/client-quota-rolls-back-calls.md)
 - [A container default that began to read the time was refused](bugs/clock-container-default.md)
 - [An added collection hid a default that reads the time](bugs/clock-default-behind-syscall.md)
 - [A default that read the time changed on every read](bugs/clock-defaults.md)
@@ -262,6 +263,7 @@ open bugs.
 - [Adding two fields to a defaulted struct was refused](bugs/derived-default-refused.md)
 - [A discard overtook a queued fetch](bugs/discard-overtakes-fetch.md)
 - [A disconnect leaked the references in a keyed HTTP result](bugs/disconnected-keyed-call.md)
+- [Damage to the log's end and to its position file lost a commit silently](bugs/double-damage-erases-commit.md)
 - [Dropping a `Reference` released a name that another process held](bugs/drop-after-release.md)
 - [Automatic cleanup released a reference that a keyed result returned](bugs/drop-releases-keyed-result.md)
 - [A Rust import returned a dead reference](bugs/drop-releases-unread-import.md)
@@ -325,6 +327,7 @@ open bugs.
 - [A key expired in a former shard during its repeat](bugs/key-expires-in-former-shard.md)
 - [A key that the command line repeats runs again](bugs/key-of-command-line.md)
 - [A key that starts with U+0000 is deleted by `close`](bugs/key-with-leading-zero-byte.md)
+- [Keyed calls left their sender's order](bugs/keyed-calls-out-of-order.md)
 - [A keyed call waits for a predecessor that has no keys](bugs/keyless-predecessor.md)
 - [A new token silently lacked its application's keys](bugs/keys-lost-with-a-new-token.md)
 - [The keys of an HTTP session were unreachable after a rotation](bugs/keys-of-ended-http-sessions.md)
@@ -349,6 +352,7 @@ open bugs.
 - [`list --problems` omitted dead letters](bugs/listed-dead-letters.md)
 - [A `$ref` in start arguments passed another object](bugs/local-name-in-start-arguments.md)
 - [A restarted node found its log locked](bugs/log-lock-at-restart.md)
+- [A message through 66 promises became a dead letter](bugs/long-chain-drops-message.md)
 - [A failover reorders messages in a long promise chain](bugs/long-chain-failover-order.md)
 - [A long promise chain holds unrelated timers](bugs/long-chain-holds-timers.md)
 - [Tests that release 0.2 had loosened](bugs/loosened-tests.md)
@@ -400,6 +404,7 @@ open bugs.
 - [A follower's proof runs before a join of its result](bugs/proof-before-join-of-follower.md)
 - [A proof ran before a join that held its contract's result](bugs/proof-before-join.md)
 - [A proof overtook a result in a fan-out or a third shard](bugs/proof-behind-results.md)
+- [A proof passed a result that was relayed during a suspension](bugs/proof-flush-outlasts-suspension.md)
 - [A proof that waits for a join stops its receiver's deadlines](bugs/proof-stops-timer-of-join.md)
 - [Each proof doubled a component's multiplying retries](bugs/proofs-multiply-retries.md)
 - [Each proof rescanned its receiver's delayed rejections](bugs/proofs-rescan-rejections.md)
@@ -525,6 +530,7 @@ open bugs.
 - [`migrate` skipped the records of a rolled-back version](bugs/skipped-migrations.md)
 - [A terminated target hides a rollout's traps](bugs/skipped-target-hides-traps.md)
 - [An overloaded benchmark took minutes to collect its last replies](bugs/slow-drain-after-overload.md)
+- [A slow join dropped a saved message, and let a timeout pass a payment](bugs/slow-join-refuses-message.md)
 - [Latency on a slow link depended on the size of an earlier upload](bugs/slow-link-test-and-module-size.md)
 - [The Rust client never received a large result on a slow link](bugs/slow-link.md)
 - [Slow links withheld a proof](bugs/slow-links-withhold-proof.md)
@@ -539,6 +545,7 @@ open bugs.
 - [An outage of the control group expired a connected Rust session](bugs/starved-keep-alive.md)
 - [A stopped survivor's map supersedes its successor](bugs/stopped-survivor-map-prevails.md)
 - [A stopped survivor deletes the replica of its successor](bugs/stopped-survivor-returns.md)
+- [The storage quota made an escrow skip its commit](bugs/storage-quota-skips-message.md)
 - [An invalid command used up its idempotency key](bugs/stored-invalid-refusal.md)
 - [A stored result counted twice](bugs/stored-result-quota.md)
 - [A safe change to a strict promised struct was refused](bugs/strict-promised-arguments.md)

@@ -1,6 +1,6 @@
 # Termination cancels a leg that waits for a promise
 
-Found by a model acting as tester. A contract sends one leg to a reference and one to an unresolved promise, and exits later. The second leg becomes a dead letter. **Given up, by this argument; no code was tried.**
+Found by a model acting as tester. A contract sends one leg to a reference and one to an unresolved promise, and exits later. The second leg becomes a dead letter. **0.4 gave up, by this argument.** The last section has the fix.
 
 Three properties conflict: the proof is issued, no message follows it, and every saved message is delivered. The promise's decider may resolve it only after it has seen the proof, and to itself. Then one of the three must fail.
 
@@ -20,3 +20,17 @@ A second model checked the argument. It holds only while the decider has not res
 A third model agrees for a promise that never settles, or settles only after the proof: no rule can deliver the leg and also issue a proof that nothing follows. It also agrees that the reproduction is not that case. Keeping an unobserved contract's leg would pass it, but would help no contract that an escrow monitors or anybody calls, and would make a delivery depend on whether somebody has looked. So that was not built.
 
 The remedy is a [`Decision`](../design/decisions.md). Test: `known/termination_cancels_one_leg`, which now uses one.
+
+## Fixed in 0.5: the proof of an exit waits
+
+A model acting as tester showed the case again, without a `Decision`. The argument above gives up the saved message, which is the only one of the three properties that the first guarantee promises. A withheld proof is late, and never wrong.
+
+After `exit`, the proof now waits until no message of the component is queued at a promise. `inspect` and `list --problems` name the promise. `terminate` ends that wait, and never begins one, because it must be able to stop any component.
+A message to a promise whose resolver the component itself held is refused at once: only the proof could settle it.
+
+Delivering the leg unless its target has received the proof was rejected. It needs a record for each receiver and terminated component, and helps no escrow that monitors its contract.
+
+**Tests.** `proof_of_an_exit_follows_the_messages_that_wait_for_a_promise` and `terminate_cancels_the_messages_that_withhold_the_proof_of_an_exit` failed without the fix.
+`exit_does_not_wait_for_a_promise_that_only_the_component_itself_could_resolve` guards the exception. The oracle of `random_order` permits a cancellation only after `terminate`.
+
+**Cost.** A decider that never answers, or that waits for the component itself, withholds the proof until an operator acts. That delays refunds, and the abort of a `Decision`. `terminate` still cancels a waiting leg.

@@ -44,3 +44,13 @@ if it ran within a second of a restart, which is how an interrupted growth is co
 
 `image_from_any_time_of_the_growth_does_not_serve_a_token_of_the_grown_cluster`, `isolated_disk_from_before_a_higher_replica_count_does_not_lead` and `isolated_copy_of_a_sole_founder_without_seeds_does_not_lead` in `crates/host/tests/cluster/replica_count.rs`;
 `known/old_sole_voter_leads`, `known/old_sole_voter_replaces_majority` and `known/removed_node_blocks_sole_voter`.
+
+## Examined again for 0.5
+
+A model acting as tester showed both remaining cases on real processes (`admitted/block_image_acknowledges_writes`). Both are still open.
+
+**A revoked token that reaches only the image has no fix.** Take two histories. In one, a one-node cluster stops and restarts. In the other it stops, its disk is imaged, it grows, and the image starts with no link to the
+other nodes. The node reads the same bytes, and gets the same request with the same token. So it either serves both, or refuses every restart of a one-node cluster. The revocation happened after the image, so it cannot be in it.
+
+**A cluster that grew under 0.3 has a fix, which is not built.** If the image starts with a newer binary, that binary sees a one-node store from before 0.4. It can treat that as a copy, and wait for `cluster vouch`.
+Every one-node cluster that upgrades from 0.3 or earlier would need that command once, as would about twenty tests of such upgrades. An image that also holds the old binary is beyond any rule. Rotating the tokens from before the growth ends the case.

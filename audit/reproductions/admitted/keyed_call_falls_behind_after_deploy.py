@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A session makes keyed calls without awaiting them, across a failover, a refusal or a new deployment
-# effect: They overtake, or fall behind, its other calls, and run after a refused one.
-# avoid: Await each keyed call, and the calls before it.
+# test: pass
 """Without a fault, a keyed call must not run after the same thread's later call.
 
 The name was deployed in shard 2 before it was in shard 1, so the node asks shard 2 for each key of a session with a key.

@@ -1,8 +1,5 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A session makes keyed calls without awaiting them, across a failover, a refusal or a new deployment
-# effect: They overtake, or fall behind, its other calls, and run after a refused one.
-# avoid: Await each keyed call, and the calls before it.
+# test: pass
+# test: pass --keyed-first
 """In a default session, no call runs after an unread refused one to its target.
 
 The first call has a released reference as an argument, so it is refused. The second call has a key. With `--keyed-first`

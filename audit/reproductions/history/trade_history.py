@@ -31,7 +31,6 @@ options = parser.parse_args()
 generator = random.Random(options.seed)
 ACTORS = range(4)
 FAULTS = ["kill", "pause", "partition", "one-way", "term", "kill-all", "pause-two"]
-JOIN_TIMEOUT_US = 10_000_000
 
 
 def check_record(record):
@@ -107,10 +106,7 @@ def check_record(record):
         if by_kind["proof"][2] < by_kind["message"][2]:
             violations.append(("proof-before-payment", identity))
         if by_kind["proof"][2] < by_kind["join"][2]:
-            if by_kind["proof"][5] - by_kind["begin"][5] < JOIN_TIMEOUT_US:
-                violations.append(("proof-before-join", identity))
-            else:
-                counts["joins past their timeout"] += 1
+            violations.append(("proof-before-join", identity))
     for actor, letters in enumerate(record["letters"]):
         actual = Counter([*re.findall("<(r[0-9]+)>", item["cause"]), item["entry_point"]][0] for item in letters)
         counts["letters"] += len(letters)

@@ -1,8 +1,8 @@
 # test: pass
-"""A contract's proof must not wait for promises that were unresolved when it exited.
+"""A contract's proof must not wait for promises that were unresolved when `terminate` ended it.
 
 There is no fault, and each link has a delay of 20 ms. The contract has sent legs to 100 unresolved promises of a broker.
-After the exit the broker fulfils about 20 of them each second with new unresolved promises. The control fulfils none.
+After the termination the broker fulfils about 20 of them each second with new unresolved promises. The control fulfils none.
 """
 
 import threading
@@ -21,7 +21,7 @@ def reproduce() -> tuple[bool, str]:
     cluster.call_method("escrow", "monitor_peer", peer=refer_to("contract"))
     cluster.call_method("broker", "set_advancing", is_advancing=not IS_CONTROL)
     client, is_stopped = cluster.connect_client(), threading.Event()
-    contract, escrow = (client.open_session(shard=1).import_name(name) for name in ("contract", "escrow"))
+    escrow = client.open_session(shard=1).import_name("escrow")
     broker = client.open_session(shard=2).import_name("broker")
     cluster.set_link_delay(0.02)
 
@@ -31,7 +31,7 @@ def reproduce() -> tuple[bool, str]:
 
     threading.Thread(target=advance_chains, daemon=True).start()
     time.sleep(1)
-    contract.call("exit_component")
+    cluster.query_json("terminate", "contract")
     exit_s = time.monotonic()
     has_proof = wait_until(lambda: escrow.call("has_proof"), PROOF_TIMEOUT_S)
     stop_s = time.monotonic()

@@ -16,7 +16,6 @@ CALL_COUNT, RESULT_BYTES, TIMEOUT_S = 40, 150_000 if IS_CONTROL else 500_000, 5
 
 
 def reproduce():
-    # In the session's shard, the calls above the quota are rolled back.
     shard = 2 if "--remote" in sys.argv else 1
     module, cluster = build_module("party"), Cluster(shard_count=shard, node_flags=["--client-quota-mib", "4"])
     cluster.deploy_component("party", module, shard=shard)

@@ -2,8 +2,7 @@
 """Messages that follow a long chain of fulfilled promises must keep their sender's order across a failover.
 
 One delivery sends three messages to the chain and a fourth directly to the object at its end. The leader is killed
-once that delivery is acknowledged. With --control it is not. Each message must arrive or become a dead letter;
-`connectors/promise_chain_limit` shows that the latter happens.
+once that delivery is acknowledged. With --control it is not. Each message must arrive.
 """
 
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
@@ -22,12 +21,9 @@ def reproduce() -> tuple[bool, str]:
     if not IS_CONTROL:
         cluster.stop_node(leader)
 
-    def count_messages() -> int:
-        return len(cluster.call_method("receiver", "get_numbers")) + len(cluster.query_json("dead-letters", "sender"))
-
-    wait_until(lambda: count_messages() > MESSAGE_COUNT, 20)
+    wait_until(lambda: len(cluster.call_method("receiver", "get_numbers")) > MESSAGE_COUNT, 60)
     numbers = cluster.call_method("receiver", "get_numbers")
-    assert count_messages() == MESSAGE_COUNT + 1, f"messages are missing or duplicated: {numbers=}"
+    assert len(numbers) == MESSAGE_COUNT + 1, f"messages are missing or duplicated: {numbers=}"
     return numbers != sorted({*numbers, MESSAGE_COUNT}), f"the receiver got {numbers=}"
 
 

@@ -1,9 +1,9 @@
 # test: pass
 # test: pass --silent-bank
-"""An escrow's deadline must run, although a hub reports the proof of a contract whose result is in an incomplete join.
+"""An escrow's deadline waits behind a hub's message with a proof that waits for a join, until an operator skips that.
 
 The join's other member is resolved by an earlier timer, or with `--silent-bank` is a call that is never answered.
-The control does not report the proof. The message with the proof must either follow the join or be a dead letter.
+The control does not report the proof. The skipped message must be a dead letter.
 """
 
 import sys
@@ -20,6 +20,9 @@ def reproduce() -> tuple[bool, str]:
     escrow.call("start_trade", contract=contract, bank=bank if "--silent-bank" in sys.argv else None)
     if not IS_CONTROL:
         hub.call("report_exit", contract=contract, escrow=escrow)
+        assert wait_until(lambda: "the incomplete join" in cluster.run_command("list", "--problems").stdout, 30)
+        assert wait_until(lambda: cluster.query_json("queue", "escrow")["poison_event"], 30)
+        cluster.query_json("resume", "escrow", "--skip")
     has_run = wait_until(lambda: "timeout" in escrow.call("get_events"), 30)
     events, details = escrow.call("get_events"), cluster.query_json("inspect", "escrow")
     is_proof_early = "proof" in events and "join" not in events[: events.index("proof")]

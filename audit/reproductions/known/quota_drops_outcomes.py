@@ -1,5 +1,5 @@
 # test: pass
-"""Accepted calls' results exceed twice `client_quota_mib`. Each call that commits must keep its outcome."""
+"""Accepted calls' results exceed twice `client_quota_mib`. Each call must commit, and keep its outcome."""
 
 import contextlib
 
@@ -13,7 +13,7 @@ def reproduce():
     party = cluster.connect_client().open_session().import_name("party")
     token = cluster.run_command("token", "create", "reader", "--root", "party").stdout.strip()
     cluster.query_json("suspend", "party")
-    calls, dropped = {}, set()
+    calls = {}
     for number in range(100):
         with contextlib.suppress(errors.RefusedError):
             call = party.start_call("append_number", number=number, work_bytes=0, result_bytes=500_000)
@@ -24,12 +24,10 @@ def reproduce():
         try:
             call.wait_for_result()
         except errors.RejectionError as rejection:
-            if "was rolled back" not in str(rejection):
-                return True, f"call {number=} got {rejection=}"
-            dropped.add(number)
+            return True, f"call {number=} got {rejection=}"
     committed = set(cluster.send_http(1, "/v1/components/party/call/list_numbers", token=token)[1]["result"])
     assert committed, "no call committed"
-    return dropped & committed, f"{len(dropped & committed)} of {len(committed)} committed calls got no result"
+    return committed != set(calls), f"{len(committed)} of {len(calls)} accepted calls have committed"
 
 
 run_reproduction(reproduce)

@@ -2,7 +2,8 @@
 # test: pass --early-lookup
 """A contract locks one leg through a reference and one through a promise, and exits later. Both or neither must commit.
 
-An exit cancels a message to an unresolved promise, so the seller never locks, and the `Decision` aborts the buyer's leg.
+The proof waits for the message to the unresolved promise, until `terminate` cancels it. So the seller never locks, and
+the `Decision` aborts the buyer's leg.
 With `--early-lookup` the promise is resolved before the exit, and both legs commit.
 """
 
@@ -25,6 +26,9 @@ def reproduce() -> tuple[bool, str]:
         cluster.call_method("seller", "finish_lookup")
         assert wait_until(lambda: cluster.call_method("buyer", "get_verdicts"), 60)
     cluster.call_method("contract", "exit_component", commits=False)
+    if not IS_EARLY:
+        assert "the target of a saved message" in cluster.run_command("list", "--problems").stdout
+        cluster.query_json("terminate", "contract")
     assert wait_until(lambda: cluster.call_method("seller", "has_proof"), 60)
     if not IS_EARLY:
         cluster.call_method("seller", "finish_lookup")

@@ -20,6 +20,10 @@ pub const FIRST_SHARD: ShardId = ShardId(1);
 const OPERATOR: Principal = Principal { token: TokenId(1), client: ClientId(0), is_operator: true };
 const ROUND_TIME: Duration = Duration::from_millis(1);
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a box would add an allocation to each measured request"
+)]
 enum Input {
     Request(ReplyAddress, ShardRequest),
     Frame(ShardId, Bytes),

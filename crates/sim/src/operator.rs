@@ -123,13 +123,21 @@ impl Simulation {
         );
     }
 
-    /// Terminates each component whose events wait for a join. A random join can stay incomplete for ever.
+    /// Terminates each component that waits for a join, its quota or the target of its last messages. In a random program
+    /// each can last for ever.
     pub fn terminate_blocked_components(&mut self) {
         let summaries = self.list_components().into_iter();
         let mut calls = Vec::new();
-        for ComponentSummary { component, .. } in
-            summaries.filter(|summary| summary.queued_event_count > 0)
+        for ComponentSummary { component, wait, .. } in
+            summaries.filter(|summary| summary.queued_event_count > 0 || summary.wait.is_some())
         {
+            let has_wait = |prefix| wait.as_ref().is_some_and(|wait| wait.starts_with(prefix));
+            let termination =
+                (component, to_value(TerminateArguments { reason: "blocked".into() }));
+            if has_wait("the target of a saved message") {
+                calls.push(termination);
+                continue;
+            }
             let queries = [
                 Query::Component { component },
                 Query::Logs { component, after: None, limit: 1 },
@@ -137,11 +145,14 @@ impl Simulation {
             ];
             let reports =
                 self.execute_queries(queries.into_iter().map(|query| (component.shard, query)));
-            let [Report::Component(details), Report::Logs(records), Report::Queue(queue)] = &reports[..] else {
+            let [Report::Component(details), Report::Logs(records), Report::Queue(queue)] =
+                &reports[..]
+            else {
                 panic!("expected a component, its log and its queue, but got reports={reports:?}");
             };
             tracing::debug!(summary = ?details.summary, wait = details.wait, "a component has queued events");
-            if !details.wait.as_ref().is_some_and(|wait| wait.starts_with("the incomplete join")) {
+            let is_at_quota = has_wait("its storage quota");
+            if !is_at_quota && !has_wait("the incomplete join") {
                 continue;
             }
             if !self.workload.has_lost_commits {
@@ -153,15 +164,19 @@ impl Simulation {
                     .get_logging_component(&records[0].message);
                 let model = &mut self.workload.model;
                 assert!(
-                    model.has_pending_join(actor),
-                    "component={component} has no join, but {details:?}"
+                    if is_at_quota {
+                        model.quota_bytes.is_some()
+                    } else {
+                        model.has_pending_join(actor)
+                    },
+                    "component={component} has no cause to wait, but {details:?}"
                 );
                 if queue.poison_event.is_none() && model.has_outstanding_timer_or_message(actor) {
                     continue;
                 }
                 model.get_component_mut(actor).is_termination_requested = true;
             }
-            calls.push((component, to_value(TerminateArguments { reason: "blocked".into() })));
+            calls.push(termination);
         }
         self.call_admins(TERMINATE, calls);
     }

@@ -49,19 +49,17 @@ fn storage_quota_stops_components_that_multiply_messages_between_shards() {
     cluster.run("deploy peer churner.wasm --shard 2");
     let arguments = json!({"peer": {"$ref": "root:peer"}, "payload": "x".repeat(4000)});
     cluster.run(&format!("call owner multiply_messages {arguments}"));
-    let list_dead_letters =
-        || cluster.run("dead-letters owner") + &cluster.run("dead-letters peer");
-    wait_until(|| list_dead_letters().contains("exceeds storage_quota_bytes=1048576"));
-    wait_until(|| {
-        let row_counts = &cluster.run_json("recount")["table_row_counts"];
-        row_counts["events"].is_null() && row_counts["segments"].is_null()
-    });
+    wait_until(|| cluster.run("list --problems").contains("exceeds storage_quota_bytes=1048576"));
 
     assert_contains(&cluster.run("inspect owner"), "1.00 MiB");
     cluster.assert_failure("call owner refuse_call", "refused");
     cluster.run("upgrade owner churner.wasm --restart");
     cluster.run("terminate owner");
-    cluster.run("recount");
+    cluster.run("terminate peer");
+    wait_until(|| {
+        let row_counts = &cluster.run_json("recount")["table_row_counts"];
+        row_counts["events"].is_null() && row_counts["segments"].is_null()
+    });
     cluster.run("dead-letters owner --discard-all");
     cluster.run("dead-letters peer --discard-all");
     assert!(cluster.run_json("recount")["table_row_counts"]["dead_letters"].is_null());

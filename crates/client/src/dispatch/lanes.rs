@@ -200,7 +200,10 @@ impl Lanes {
 
     /// The serial numbers of the unacknowledged requests in the lanes of commands.
     pub fn iter_command_numbers(&self) -> impl Iterator<Item = u64> {
-        let lanes = self.lanes.iter().filter(|(key, _)| matches!(key, LaneKey::Target(_) | LaneKey::Session));
+        let lanes = self
+            .lanes
+            .iter()
+            .filter(|(key, _)| matches!(key, LaneKey::Target(_) | LaneKey::Session));
         lanes.flat_map(|(_, lane)| {
             lane.in_flight
                 .iter()
@@ -253,11 +256,17 @@ impl Lanes {
             let has_company = self.has_sent_in_round;
             let readiness =
                 match check_request(Candidate { serial_number, in_flight_count, has_company }) {
-                    Readiness::Ready { keyed_message, .. } if !self.can_send(now, key, lane, keyed_message) => Readiness::Blocked,
+                    Readiness::Ready { keyed_message, .. }
+                        if !self.can_send(now, key, lane, keyed_message) =>
+                    {
+                        Readiness::Blocked
+                    }
                     readiness => readiness,
                 };
             let attempt = match readiness {
-                Readiness::Ready { sequence, keyed_message, size } => Some((sequence, keyed_message, size)),
+                Readiness::Ready { sequence, keyed_message, size } => {
+                    Some((sequence, keyed_message, size))
+                }
                 Readiness::Finished => None,
                 Readiness::Blocked => {
                     self.get_lane_mut(key).resume_at.take_if(|time| *time <= now);
@@ -265,8 +274,9 @@ impl Lanes {
                     continue;
                 }
             };
-            let predecessors =
-                attempt.map(|(sequence, keyed_message, size)| self.start_attempt(now, key, sequence, keyed_message, size));
+            let predecessors = attempt.map(|(sequence, keyed_message, size)| {
+                self.start_attempt(now, key, sequence, keyed_message, size)
+            });
             self.advance_lane(key);
             if let Some(predecessors) = predecessors {
                 return Some((serial_number, predecessors));
@@ -284,7 +294,13 @@ impl Lanes {
             && self.in_flight_bytes + own_bytes < MAX_BYTES
     }
 
-    fn can_send(&self, now: Instant, key: LaneKey, lane: &Lane, keyed_message: Option<KeyedMessage>) -> bool {
+    fn can_send(
+        &self,
+        now: Instant,
+        key: LaneKey,
+        lane: &Lane,
+        keyed_message: Option<KeyedMessage>,
+    ) -> bool {
         let (head, is_exclusive) =
             (lane.unsent[0], keyed_message.is_some_and(|message| message.is_exclusive));
         let is_earlier = |serial_number: &u64| *serial_number < head;
@@ -327,13 +343,17 @@ impl Lanes {
         let (Ok(index) | Err(index)) = lane.find_attempt(serial_number);
         let last_sequence = sequence.unwrap_or(lane_predecessor);
         let previous = index.checked_sub(1).and_then(|index| lane.in_flight[index].keyed_message);
-        lane.in_flight.insert(index, Attempt { serial_number, last_sequence, keyed_message, size, sent_at: now });
+        lane.in_flight.insert(
+            index,
+            Attempt { serial_number, last_sequence, keyed_message, size, sent_at: now },
+        );
         lane.keyed_count += usize::from(keyed_message.is_some());
         lane.in_flight_bytes += size;
         self.in_flight_count += 1;
         self.in_flight_bytes += size;
         let session_lane = self.lanes.get(&LaneKey::Session);
-        let session_predecessor = session_lane.map_or(0, |lane| lane.find_last_sequence(serial_number));
+        let session_predecessor =
+            session_lane.map_or(0, |lane| lane.find_last_sequence(serial_number));
         Predecessors {
             sequence: lane_predecessor.max(session_predecessor),
             trace: previous.map(|message| message.trace),

@@ -163,7 +163,11 @@ impl Entry {
             _ => None,
         };
         let keyed_message = self.find_keyed_message();
-        if is_ready { Readiness::Ready { sequence, keyed_message, size: self.size } } else { Readiness::Blocked }
+        if is_ready {
+            Readiness::Ready { sequence, keyed_message, size: self.size }
+        } else {
+            Readiness::Blocked
+        }
     }
 
     /// Whether an earlier attempt can be admitted although a later one got `error`. The shard does
@@ -324,7 +328,8 @@ impl RequestQueue {
         if let Some(permit) = &mut entry.permit {
             permit.report_attempt(now);
         }
-        let is_independent = entry.get_submitted_key().is_some() && entry.find_keyed_message().is_none();
+        let is_independent =
+            entry.get_submitted_key().is_some() && entry.find_keyed_message().is_none();
         let mut request = entry.request.clone();
         if let ClientRequest::Routed(RequestBody::Shard(_, request)) = &mut request
             && let ShardRequest::Session { options, .. } = request
@@ -483,7 +488,9 @@ impl RequestQueue {
         );
         let is_refusal_uncertain =
             matches!(&response, Response::Refused(error) if entry.can_outlast_refusal(error));
-        if matches!(response, Response::Refused(_)) && let Some(chain) = entry.reply.find_chain() {
+        if matches!(response, Response::Refused(_))
+            && let Some(chain) = entry.reply.find_chain()
+        {
             chain.record_refused_request(serial_number);
         }
         // The caller may submit its next message as soon as it has this result.

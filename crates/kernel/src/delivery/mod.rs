@@ -246,7 +246,8 @@ impl Kernel {
         };
         self.store.add_cost(fuel_used.min(self.config.execution_limits.slice_fuel) / FUEL_PER_NS);
         delivery.transaction.guest_cost_ns = fuel_used / FUEL_PER_NS;
-        if let (Err(cause), Some(false), Purpose::Event) = (&result, is_disk_limited, &delivery.purpose)
+        if let (Err(cause), Some(false), Purpose::Event) =
+            (&result, is_disk_limited, &delivery.purpose)
             && self.can_wait_for_quota(component, delivery.lane)
         {
             return self.wait_for_quota(component, delivery.lane, cause.clone());

@@ -38,7 +38,9 @@ impl Serialize for Message {
             sender, target, trace, retry, forward_count, preceding_notification_end, ..
         } = *self;
         let reply = match (self.reply, self.payer) {
-            (reply, payer) if let Some(checkpoint) = &self.checkpoint => StoredReply::InLongChain(reply, payer, **checkpoint),
+            (reply, payer) if let Some(checkpoint) = &self.checkpoint => {
+                StoredReply::InLongChain(reply, payer, **checkpoint)
+            }
             (None, Payer::Sender) => StoredReply::OneWay,
             (Some(resolver), Payer::Sender) => StoredReply::Call(resolver),
             (None, payer) => StoredReply::PaidOneWay(payer),

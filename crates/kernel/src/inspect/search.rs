@@ -34,7 +34,9 @@ fn matches_summary(filter: &ComponentFilter, summary: &ComponentSummary) -> bool
     let has_letters = summary.dead_letter_count > 0;
     let is_listed = match (&summary.status, filter.exits) {
         (ComponentStatus::Terminated { .. }, ExitFilter::None) => false,
-        (ComponentStatus::Terminated { .. }, ExitFilter::WithDeadLetters) => has_letters || summary.wait.is_some(),
+        (ComponentStatus::Terminated { .. }, ExitFilter::WithDeadLetters) => {
+            has_letters || summary.wait.is_some()
+        }
         _ => has_letters || HolderId::from_home(summary.component) != HolderId::KERNEL,
     };
     let has_problem = has_letters
@@ -224,10 +226,16 @@ impl Kernel {
     }
 
     /// The terminated components without a proof, except those that their dead letters have listed.
-    fn read_waiting_exits(&mut self, cursor: Vec<u8>, limit: usize) -> (Vec<(HolderId, Component)>, KeyRange) {
+    fn read_waiting_exits(
+        &mut self,
+        cursor: Vec<u8>,
+        limit: usize,
+    ) -> (Vec<(HolderId, Component)>, KeyRange) {
         let (mut rows, mut range) = (Vec::new(), get_remaining_range::<SweepKey>(cursor));
         for (SweepKey(holder, phase, _), _) in self.store.scan_bounded_page(&mut range, limit) {
-            if phase == SweepPhase::FinalMessages && self.store.get_usage(holder).dead_letter_count == 0 {
+            if phase == SweepPhase::FinalMessages
+                && self.store.get_usage(holder).dead_letter_count == 0
+            {
                 rows.push((holder, self.store.get_component(holder).clone()));
             }
         }

@@ -59,12 +59,15 @@ impl Kernel {
                 self.handle_dead_letter_request(component)
             }
             (_, services::TERMINATE_TREE) => return self.run_tree_termination(component),
-            (Status::Terminated { has_proof: false, .. }, services::TERMINATE) => {
-                decode_arguments(self.store.peek_message(component, Lane::Admin)).and_then(|_: TerminateArguments| {
-                    let was_waiting = self.end_message_wait(component);
-                    was_waiting.then_some(()).ok_or_else(|| create_failure(&ServiceError::AlreadyTerminated))
-                })
-            }
+            (Status::Terminated { has_proof: false, .. }, services::TERMINATE) => decode_arguments(
+                self.store.peek_message(component, Lane::Admin),
+            )
+            .and_then(|_: TerminateArguments| {
+                let was_waiting = self.end_message_wait(component);
+                was_waiting
+                    .then_some(())
+                    .ok_or_else(|| create_failure(&ServiceError::AlreadyTerminated))
+            }),
             (Status::Terminated { .. }, _) => Err(create_failure(&ServiceError::AlreadyTerminated)),
             (_, services::SKIP) => {
                 let outcome = self.handle_skip_request(component);
@@ -131,7 +134,8 @@ impl Kernel {
     }
 
     pub(crate) fn set_status(&mut self, component: HolderId, status: Status) {
-        let previous = std::mem::replace(&mut self.store.get_component_mut(component).status, status);
+        let previous =
+            std::mem::replace(&mut self.store.get_component_mut(component).status, status);
         if matches!(previous, Status::Suspended { .. }) {
             self.repeat_proof_flushes(component);
         }

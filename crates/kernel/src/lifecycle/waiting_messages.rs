@@ -117,12 +117,14 @@ impl Kernel {
         }
         let sender = self.get_sender(component);
         let (messages, is_last) = self.take_pipelined_messages(promise, sender);
-        if is_last || self.store.get(PromiseKey(promise)).is_none_or(|row| row.messages.start >= end)
+        if is_last
+            || self.store.get(PromiseKey(promise)).is_none_or(|row| row.messages.start >= end)
         {
             self.remove_dependent(sender, promise, Dependent::Message(end - 1));
         }
         for message in messages {
-            let rejection = create_failure("the sender terminated without resolving the target promise");
+            let rejection =
+                create_failure("the sender terminated without resolving the target promise");
             self.return_to_sender(Box::new(message), rejection);
         }
         TaskState::Ready

@@ -32,7 +32,10 @@ use super::{
 use crate::{
     Kernel,
     identity::{HolderId, Identity, Sender, iter_outcome_slots},
-    promises::{origins::Origin, watchers::{Successor, is_result}},
+    promises::{
+        origins::Origin,
+        watchers::{Successor, is_result},
+    },
     storage::{
         rows::{Event, Lane},
         schema::{EventKey, HeldResultKey, LaneKey, WatcherKey},
@@ -362,7 +365,9 @@ impl Kernel {
         };
         let watcher = self.store.get(WatcherKey(component, watcher));
         let subscriptions = watcher.map_or(Vec::new(), |watcher| watcher.subscriptions.clone());
-        subscriptions.iter().any(|watch| is_result(watch.promise, self.store.get_promise(watch.promise)))
+        subscriptions
+            .iter()
+            .any(|watch| is_result(watch.promise, self.store.get_promise(watch.promise)))
     }
 
     /// An event that bypasses the inbox has no position.
@@ -399,8 +404,9 @@ impl Kernel {
                 Err(Wait::Join(wait)) => match path.iter().rposition(|edge| !edge.has_proofs) {
                     None => {
                         let mut lanes = path.iter().map(|edge| edge.waiter).chain([lane]);
-                        let blocking_event = (lanes.rfind(|lane| self.holds_timers(component, *lane)))
-                            .and_then(|lane| self.find_head_position(component, lane));
+                        let blocking_event = (lanes
+                            .rfind(|lane| self.holds_timers(component, *lane)))
+                        .and_then(|lane| self.find_head_position(component, lane));
                         return Err(Wait::Join(JoinWait { blocking_event, ..wait }));
                     }
                     index => index,

@@ -4,10 +4,7 @@
 //! current until the component has no watcher, so a flush costs nothing for timers, monitors and queued
 //! notifications. A monitor announces a flush, so one that is the component's only watcher begins an index.
 
-use std::{
-    collections::BTreeMap,
-    ops::Bound,
-};
+use std::{collections::BTreeMap, ops::Bound};
 
 use rustc_hash::FxHashMap;
 use vatwork_abi::LocalName;
@@ -116,15 +113,26 @@ impl Watches {
     }
 
     /// Records that `lane` is held until the join `name`, which [`Self::find_join`] has returned, is complete.
-    pub fn add_join_waiter(&mut self, component: HolderId, name: LocalName, lane: Lane, blocking_event: Option<EventPosition>) {
+    pub fn add_join_waiter(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        lane: Lane,
+        blocking_event: Option<EventPosition>,
+    ) {
         let join = self.indexes.get_mut(&component).and_then(|index| index.joins.get_mut(&name));
         join.expect("awaited join is indexed").held_lanes.insert(lane, blocking_event);
     }
 
     /// The `blocking_event` of each lane that is held for a join, with that join. It may have left its lane since.
-    pub fn iter_blocking_events(&self, component: HolderId) -> impl Iterator<Item = (EventPosition, LocalName)> {
+    pub fn iter_blocking_events(
+        &self,
+        component: HolderId,
+    ) -> impl Iterator<Item = (EventPosition, LocalName)> {
         let joins = self.indexes.get(&component).into_iter().flat_map(|index| &index.joins);
-        joins.flat_map(|(name, join)| join.held_lanes.values().flatten().map(|event| (*event, *name)))
+        joins.flat_map(|(name, join)| {
+            join.held_lanes.values().flatten().map(|event| (*event, *name))
+        })
     }
 
     /// Finds an incomplete join for which a lane of `component` is held.

@@ -36,7 +36,7 @@ use crate::{
     },
 };
 
-/// Ends the forwarding of a message around promises that are fulfilled with each other.
+/// How many fulfilled promises a message passes in one step. Beyond it, the message looks for a [cycle](chains).
 pub const MAX_FORWARD_COUNT: u8 = 64;
 
 impl Kernel {
@@ -320,7 +320,9 @@ fn find_forwarding_target(
     is_in_cycle: bool,
 ) -> Result<Identity, Rejection<Identity>> {
     match value.as_slot() {
-        Some(Identity::Promise(_)) if is_in_cycle => Err(create_failure("the target promises are fulfilled with each other, in a cycle")),
+        Some(Identity::Promise(_)) if is_in_cycle => {
+            Err(create_failure("the target promises are fulfilled with each other, in a cycle"))
+        }
         Some(
             target @ (Identity::Object(_)
             | Identity::Promise(_)

@@ -138,9 +138,6 @@ impl Kernel {
             RequestOptions { needs_receipt: options.needs_receipt || key.is_some(), ..options };
         let mut action = match is_stale {
             true => Action::Refuse(CommandState::StaleTarget),
-            false if options.follows_refusal => {
-                Action::Refuse(CommandState::Invalid(PREDECESSOR_REFUSAL.to_owned()))
-            }
             false => self
                 .validate_command(session, options, trace, command)
                 .and_then(|action| action.check_authority(principal).map(|()| action))
@@ -153,6 +150,9 @@ impl Kernel {
         let claim = (key.zip(action.get_message()))
             .map(|(key, message)| self.check_message_key(message, key, options))
             .transpose()?;
+        if options.follows_refusal {
+            action = Action::Refuse(CommandState::Invalid(PREDECESSOR_REFUSAL.to_owned()));
+        }
         let action = (self.apply_quotas(session, &id, chained, action))
             .map_err(|error| qualify_refusal(claim, error))?;
         let action = self.apply_admission(context, session, &id, action)?;

@@ -245,9 +245,9 @@ impl Kernel {
                 let error = || create_invalid_error(format!("name={name} designates no component"));
                 Ok(Some(Response::Identified(identity.get_component().ok_or_else(error)?)))
             }
-            SessionOperation::Submit { id, trace, command } => {
-                self.submit_ordered_command(context, session, options, id, trace, command).map(|()| None)
-            }
+            SessionOperation::Submit { id, trace, command } => self
+                .submit_ordered_command(context, session, options, id, trace, command)
+                .map(|()| None),
             SessionOperation::Fetch(id) if options.cancels_watch => {
                 self.discard_result(session, id);
                 Ok(Some(Response::Done))

@@ -310,9 +310,11 @@ fn cycle_is_freed_although_its_search_was_sent_to_a_lost_shard() {
 /// Each promise is fulfilled with the next, and the last with an object or with the promise at `cycle_start`.
 #[test]
 fn calls_follow_a_chain_in_order_and_fail_only_in_a_cycle() {
-    const LENGTH: usize = 50;
+    const LENGTH: usize = 150;
     for shards in [&[1][..], &[2], &[1, 2, 3]] {
-        for cycle_start in [None, Some(0), Some(LENGTH - 40), Some(LENGTH - 1)] {
+        for cycle_start in
+            [None, Some(LENGTH - 64), Some(LENGTH - 50), Some(LENGTH - 40), Some(LENGTH - 1)]
+        {
             let (mut client, roots) = start_linkers(shards);
             let nodes = create_nodes(&mut client, &roots, LENGTH);
             let mut value = cycle_start.map_or(roots[0], |index| nodes[index].promise);
@@ -325,11 +327,7 @@ fn calls_follow_a_chain_in_order_and_fail_only_in_a_cycle() {
             let outcomes = results.into_iter().map(|result| wait_for_outcome(&mut client, result));
             let outcomes = Vec::from_iter(outcomes);
             if cycle_start.is_some() {
-                assert!(
-                    outcomes
-                        .into_iter()
-                        .all(|outcome| has_error_text(outcome, "exceeds max_length"))
-                );
+                assert!(outcomes.into_iter().all(|outcome| has_error_text(outcome, "in a cycle")));
             } else {
                 let indexes = outcomes.into_iter().map(|outcome| from_value(&outcome.unwrap()));
                 assert_eq!(Vec::<u32>::from_iter(indexes), [0, 1, 2, 3]);
@@ -337,4 +335,46 @@ fn calls_follow_a_chain_in_order_and_fail_only_in_a_cycle() {
             assert_no_promise_remains(client);
         }
     }
+}
+
+#[test]
+fn direct_message_follows_those_that_take_several_steps_along_a_chain() {
+    let mut client = Client::new(1);
+    let manifest = create_manifest(&["start", "record"], &[], 1);
+    let module = client.engine.register_module(manifest, |guest, event| {
+        match event {
+            Event::Message { method, .. } if method == "start" => {
+                let mut target = guest.root;
+                for _ in 0..5000 {
+                    let (promise, resolver) = create_promise(guest)?;
+                    let resolution = Resolution::Fulfill(Value::from_slot(target));
+                    guest.run_syscall(Syscall::Resolve { resolver, resolution })?;
+                    target = promise;
+                }
+                for (index, target) in
+                    [target, guest.root, target, guest.root].into_iter().enumerate()
+                {
+                    let (method, arguments) = ("record".into(), to_value(index));
+                    guest.run_syscall(Syscall::Send {
+                        target,
+                        method,
+                        arguments,
+                        reply: ReplyMode::OneWay,
+                    })?;
+                }
+            }
+            Event::Message { arguments, .. } => {
+                let message = from_value::<u64>(&arguments).to_string();
+                guest.run_syscall(Syscall::Log { level: LogLevel::Info, message })?;
+            }
+            _ => guest.write_root(())?,
+        }
+        Ok(Completion::Return(Value::null()))
+    });
+    let spawned: services::Spawned = from_value(&client.try_spawn(1, module, ()).unwrap());
+    client.call_method::<()>(spawned.root, "start", ());
+    client.restart_leader(1);
+    client.run_until_idle();
+    assert_eq!(crate::channels::read_log(&mut client, spawned.root), ["0", "1", "2", "3"]);
+    client.audit_state();
 }

@@ -158,6 +158,21 @@ impl Simulation {
         }
     }
 
+    /// A random join can stay incomplete for ever. Returns whether a message or a result of `component` waited for one.
+    fn skip_waiting_event(&mut self, Spawned { root, admin }: Spawned) -> bool {
+        let event = crate::incidents::read_queue(&mut self.client, root).poison_event;
+        let Some(event) = event.filter(|event| event.cause.contains("the incomplete join")) else {
+            return false;
+        };
+        self.client.call_method::<SkipReport>(
+            admin,
+            SKIP,
+            SkipArguments { trap: Some(event.trap) },
+        );
+        self.client.run_until_idle_for(Duration::from_secs(11));
+        true
+    }
+
     fn check_progress(&mut self) {
         self.finish_commands();
         let terminated = self.observations.borrow().terminated.clone();
@@ -167,8 +182,9 @@ impl Simulation {
             .iter()
             .for_each(|index| self.client.call_method(self.components[*index].admin, RESUME, ()));
         self.client.run_until_idle_for(Duration::from_secs(11));
+        while live_indexes.iter().any(|index| self.skip_waiting_event(self.components[*index])) {}
         assert_eq!(self.client.audit_state().unfinished_moves, [""; 0]);
-        // A random join can stay incomplete for ever, and then holds proofs, and the events that follow those.
+        // An incomplete join now holds only proofs.
         let mut shard_held_counts = BTreeMap::new();
         for index in &live_indexes {
             let details = self.client.inspect_owner(self.components[*index].root);

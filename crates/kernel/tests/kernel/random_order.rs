@@ -6,7 +6,12 @@ mod history;
 mod oracle;
 mod program;
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use history::History;
@@ -49,6 +54,7 @@ struct Simulation {
     /// A component that may have moved has a number of its own.
     shards: Vec<u32>,
     moves: Option<RandomMoves>,
+    terminated_actors: BTreeSet<usize>,
     /// By source and destination, each with its end.
     link_faults: BTreeMap<(u32, u32), (LinkFault, Duration)>,
     /// The probability of each kind of fault in a round.
@@ -106,6 +112,7 @@ impl Simulation {
             components,
             shards,
             moves: None,
+            terminated_actors: BTreeSet::new(),
             link_faults: BTreeMap::new(),
             fault_probability,
             unrelated_frame_count: 0,
@@ -244,12 +251,33 @@ impl Simulation {
                 self.commands.submit_command(&mut self.client, command);
             }
             self.run_until_quiet(QUIET_PERIOD);
-            let history = self.history.borrow();
-            let mut steps = history.deliveries.iter().flatten().filter(|step| step.time >= start);
-            if steps.all(|step| step.event.is_none() && step.actions.is_empty()) {
+            let is_drained = (self.history.borrow().deliveries.iter().flatten())
+                .filter(|step| step.time >= start)
+                .all(|step| step.event.is_none() && step.actions.is_empty());
+            if is_drained && !self.terminate_waiting_exit() {
                 return;
             }
         }
+    }
+
+    /// A message of a component that has exited can wait for a promise that depends on its proof. Returns whether one did.
+    fn terminate_waiting_exit(&mut self) -> bool {
+        let mut summaries =
+            (1..=ACTIVE_SHARD_COUNT).flat_map(|shard| self.client.list_problems(shard));
+        let is_exit_wait = |wait: &String| wait.starts_with("the target of a saved message");
+        let Some(summary) =
+            summaries.find(|summary| summary.wait.as_ref().is_some_and(is_exit_wait))
+        else {
+            return false;
+        };
+        let is_waiting =
+            |spawned: &Spawned| self.client.identify_owner(spawned.root) == summary.component;
+        let actor = self.components.iter().position(is_waiting).unwrap();
+        assert!(self.terminated_actors.insert(actor), "actor={actor} still waits");
+        let arguments = TerminateArguments { reason: "blocked".into() };
+        let command = create_call(self.components[actor].admin, TERMINATE, arguments);
+        self.commands.submit_command(&mut self.client, command);
+        true
     }
 
     /// Removes the last deliveries of each component if a failover has lost them. Those before an exit are complete.
@@ -294,8 +322,12 @@ fn judge_seed(seed: u64, has_moves: bool) -> (Verdict, usize) {
         simulation.print_trace();
     }
     let mut verdict = Verdict::default();
-    Oracle::new(&simulation.history.borrow().deliveries, &simulation.shards)
-        .check_history(&mut verdict);
+    Oracle::new(
+        &simulation.history.borrow().deliveries,
+        &simulation.shards,
+        &simulation.terminated_actors,
+    )
+    .check_history(&mut verdict);
     let frame_count = simulation.unrelated_frame_count;
     verdict.check_rule(Rule::Locality, frame_count == 0, frame_count, &[]);
     verdict.check_rule(Rule::Completion, simulation.commands.is_empty(), 0, &[]);

@@ -6,7 +6,7 @@ use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_kernel::KernelConfig;
 use vatwork_types::inspect::StorageUsage;
 
-use crate::support::*;
+use crate::{channels::read_log, support::*};
 
 const QUOTA_BYTES: u64 = 256 << 10;
 const TRAP_TEXT: &str = "exceeds storage_quota_bytes=262144";
@@ -42,6 +42,13 @@ fn call_until_trapped(
     panic!("method={method} never reached the quota");
 }
 
+#[track_caller]
+fn assert_waits_for_quota(client: &mut Client, root: Slot) {
+    let summary = client.inspect_owner(root).summary;
+    assert!(summary.wait.as_ref().is_some_and(|wait| wait.contains(TRAP_TEXT)), "{summary:?}");
+    assert_eq!((summary.trap_count, summary.dead_letter_count), (0, 0));
+}
+
 /// Starts a component that calls `run_step` in every delivery, and asserts that the quota stops it.
 fn assert_runaway_stops(run_step: fn(&mut Guest) -> GuestResult<()>) {
     let mut client = create_client();
@@ -51,11 +58,9 @@ fn assert_runaway_stops(run_step: fn(&mut Guest) -> GuestResult<()>) {
             run_step(guest).map(|()| Completion::Return(Value::null()))
         });
     let root = from_value::<Spawned>(&client.try_spawn(1, module, ()).unwrap()).root;
-    client.run_until(|cluster| cluster.get_statistics(1).trap_count > 0);
-    client.audit_state();
     client.run_until_idle();
     client.audit_state();
-    assert_eq!(client.inspect_owner(root).summary.queued_event_count, 0);
+    assert_waits_for_quota(&mut client, root);
     let rows = client.get_shard(1).state.rows.borrow();
     let stored_bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
     assert!(stored_bytes as u64 <= 3 * QUOTA_BYTES, "stored_bytes={stored_bytes}");
@@ -249,8 +254,8 @@ fn messages_to_an_unreachable_shard_stop_at_the_quota_and_all_arrive() {
 
 #[test]
 fn result_that_its_handler_stores_counts_once() {
-    for (result_bytes, callee_shard, expected_letter_count) in
-        [(200_000, 1, 0), (200_000, 2, 0), (270_000, 2, 1)]
+    for (result_bytes, callee_shard, is_stored) in
+        [(200_000, 1, true), (200_000, 2, true), (270_000, 2, false)]
     {
         let mut client = create_client();
         let manifest = create_manifest(&["fetch", "read"], &["store"], 1);
@@ -279,7 +284,87 @@ fn result_that_its_handler_stores_counts_once() {
             .map(|shard| from_value::<Spawned>(&client.try_spawn(shard, module, ()).unwrap()).root);
         client.call_method::<()>(caller, "fetch", callee);
         let state_bytes = get_storage(&mut client, caller).state_bytes;
-        assert_eq!(client.list_dead_letters(caller).len(), expected_letter_count);
-        assert_eq!(state_bytes > 200_000, expected_letter_count == 0);
+        assert_eq!(state_bytes > 200_000, is_stored);
+        if !is_stored {
+            assert_waits_for_quota(&mut client, caller);
+        }
     }
+}
+
+/// Returns an escrow at its quota, and a contract that has sent it `store`, one-way or as a call, and has then exited.
+/// The escrow logs `store` and the contract's proof, and `clear` frees its storage.
+fn create_full_escrow(client: &mut Client, reply: ReplyMode) -> Spawned {
+    let manifest = create_manifest(&["fill", "monitor", "store", "clear", "commit"], &["run"], 1);
+    let module = client.engine.register_module(manifest, move |guest, event| {
+        let write_log = |guest: &mut Guest, message: &str| {
+            guest.run_syscall(Syscall::Log { level: LogLevel::Info, message: message.into() })
+        };
+        match event {
+            Event::Message { method, arguments, .. } => match method.as_str() {
+                "fill" => guest.write_root("x".repeat(250_000))?,
+                "clear" => guest.write_root(())?,
+                "monitor" => {
+                    let monitor =
+                        guest.obtain_name(Syscall::Monitor { object: arguments.slots[0] })?;
+                    let (promises, context) = (vec![monitor], to_record(()));
+                    guest.run_syscall(Syscall::Watch {
+                        promises,
+                        handler: "run".into(),
+                        context,
+                    })?;
+                }
+                "store" => {
+                    set_timer(guest, 3_600_000_000, to_record("x".repeat(20_000)))?;
+                    write_log(guest, "store")?;
+                }
+                _ => {
+                    guest.run_syscall(create_send(arguments.slots[0], "store", reply))?;
+                    guest.run_syscall(Syscall::Exit { reason: "finished".into() })?;
+                }
+            },
+            Event::Notification { .. } => drop(write_log(guest, "proof")?),
+            _ => guest.write_root(())?,
+        }
+        Ok(Completion::Return(Value::null()))
+    });
+    let [escrow, contract] =
+        [1, 2].map(|shard| from_value::<Spawned>(&client.try_spawn(shard, module, ()).unwrap()));
+    client.call_method::<()>(escrow.root, "fill", ());
+    client.call_method::<()>(escrow.root, "monitor", contract.root);
+    client.call_method::<()>(contract.root, "commit", escrow.root);
+    client.run_for(Duration::from_secs(30));
+    assert_waits_for_quota(client, escrow.root);
+    assert_eq!(read_log(client, escrow.root), [""; 0]);
+    escrow
+}
+
+#[test]
+fn saved_message_waits_at_the_quota_and_runs_before_its_senders_proof_once_there_is_space() {
+    for (reply, has_failover) in [(ReplyMode::OneWay, false), (ReplyMode::Promise, true)] {
+        let mut client = create_client();
+        let escrow = create_full_escrow(&mut client, reply);
+        if has_failover {
+            client.restart_leader(1);
+            client.run_until_idle();
+            assert_waits_for_quota(&mut client, escrow.root);
+        }
+        client.call_method::<()>(escrow.root, "clear", ());
+        client.run_until_idle();
+        assert_eq!(read_log(&mut client, escrow.root), ["store", "proof"]);
+        client.audit_state();
+    }
+}
+
+#[test]
+fn operator_skips_a_message_that_waits_at_the_quota() {
+    let mut client = create_client();
+    let escrow = create_full_escrow(&mut client, ReplyMode::OneWay);
+    client.call_method::<SkipReport>(escrow.admin, SKIP, SkipArguments::default());
+    client.run_until_idle();
+    assert_eq!(read_log(&mut client, escrow.root), ["proof"]);
+    let [letter] = &client.list_dead_letters(escrow.root)[..] else {
+        panic!("expected one letter")
+    };
+    assert!(letter.cause.contains(TRAP_TEXT), "{letter:?}");
+    client.audit_state();
 }

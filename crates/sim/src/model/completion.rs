@@ -31,7 +31,7 @@ impl Model {
     fn iter_outstanding_watchers(&self) -> impl Iterator<Item = &Watcher> {
         self.watchers.values().filter(|watcher| {
             !self.components[&watcher.component].is_termination_requested
-                && !self.may_trap(Step::from_value(&watcher.context))
+                && !Step::from_value(&watcher.context).may_trap()
                 && watcher.promises.iter().all(|promise| self.must_settle(*promise))
         })
     }

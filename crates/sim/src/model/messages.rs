@@ -5,15 +5,14 @@ use std::convert::Infallible;
 use vatwork_abi::{
     Incarnation, LocalName, ModuleHash, NameKind, Value,
     services::{
-        SPAWN, SpawnArguments, TERMINATE, TERMINATE_TREE, UPGRADE,
-        UpgradeArguments, UpgradeOptions,
+        SPAWN, SpawnArguments, TERMINATE, TERMINATE_TREE, UPGRADE, UpgradeArguments, UpgradeOptions,
     },
 };
 use vatwork_checker::{Actor, MessageId};
 use vatwork_native_engine::from_value;
 
 use super::{
-    Component, Identity, Model, PromiseId,
+    Identity, Model, PromiseId,
     promises::{Destination, PromiseState},
     state::ObjectState,
 };
@@ -221,7 +220,7 @@ impl Model {
             ("revoked", is_revoked),
             ("abandoned", is_abandoned),
             ("no_such_method", message.kind == MessageKind::MissingMethod),
-            ("trapped", self.may_trap(step)),
+            ("trapped", step.may_trap() || self.may_trap_at_quota(message, step)),
             ("failed", fails || may_be_cancelled),
             ("invalid_arguments", fails),
         ];

@@ -3,7 +3,7 @@
 
 use vatwork_abi::{Event, Syscall, SyscallResult, Value};
 
-use super::Model;
+use super::{Model, messages::Message};
 use crate::program::{Execution, Step};
 
 /// The least that a queued message counts for besides its body.
@@ -12,9 +12,12 @@ const MIN_ROW_BYTES: usize = 64;
 const MAX_ROW_BYTES: usize = 1024;
 
 impl Model {
-    /// The quota traps only a delivery that has run to its end.
-    pub(super) fn may_trap(&self, step: Step) -> bool {
-        step.may_trap() || (self.quota_bytes.is_some() && self.finished_steps.contains(&step.id))
+    /// The quota traps only a client's call that has run to its end. Any other event waits.
+    pub(super) fn may_trap_at_quota(&self, message: &Message, step: Step) -> bool {
+        self.quota_bytes.is_some()
+            && self.finished_steps.contains(&step.id)
+            && message.reply.is_some()
+            && !self.components.contains_key(&message.sender)
     }
 
     /// The messages of a committed delivery cannot exceed the quota plus what the delivery freed.

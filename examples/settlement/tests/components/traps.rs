@@ -1,4 +1,4 @@
-//! Trades during which components trap at their storage quota.
+//! Trades during which components wait at their storage quota.
 
 use std::collections::BTreeSet;
 
@@ -42,8 +42,8 @@ fn check_trade_survives_traps(terminates_contract: bool) {
                 cluster.terminate(exchange.contract);
                 cluster.run_until_idle();
             }
-            let has_trapped =
-                escrows.iter().any(|&escrow| cluster.inspect(escrow).summary.trap_count > 0);
+            let has_waited =
+                escrows.iter().any(|&escrow| cluster.inspect(escrow).summary.wait.is_some());
             recover_from_traps(&mut cluster, exchange);
             let funds = escrows.map(|escrow| {
                 let statement = cluster.call(escrow.get_statement(None)).unwrap();
@@ -55,10 +55,10 @@ fn check_trade_survives_traps(terminates_contract: bool) {
                 Err(Rejection::Failed(_)) => assert_eq!(funds, INITIAL_FUNDS),
                 Err(_) => assert!([INITIAL_FUNDS, SETTLED_FUNDS].contains(&funds), "{funds:?}"),
             }
-            results.insert((has_trapped, funds == SETTLED_FUNDS));
+            results.insert((has_waited, funds == SETTLED_FUNDS));
         });
     }
-    assert!(results.contains(&(true, true)), "(has_trapped, is_settled) took only {results:?}");
+    assert!(results.contains(&(true, true)), "(has_waited, is_settled) took only {results:?}");
 }
 
 #[test]

@@ -27,7 +27,11 @@ struct Call {
     read_count: usize,
 }
 
-fn submit_call(root: &Reference, key: Option<String>, defect: Option<Defect>) -> Pending<vatwork_abi::Outcome> {
+fn submit_call(
+    root: &Reference,
+    key: Option<String>,
+    defect: Option<Defect>,
+) -> Pending<vatwork_abi::Outcome> {
     let (mut method, mut arguments) = ("work".to_owned(), to_value(([(); 0], 0)));
     match defect {
         Some(Defect::UnknownName) => arguments.slots.push("object:1.1".parse().unwrap()),
@@ -116,7 +120,8 @@ async fn check_random_calls(get_key_probability: fn(u64) -> f64) {
                 _ => None,
             };
             let has_key = key_random.random_bool(get_key_probability(seed));
-            let pending = submit_call(&roots[index], has_key.then(|| call_index.to_string()), defect);
+            let pending =
+                submit_call(&roots[index], has_key.then(|| call_index.to_string()), defect);
             let read_count = history.read_count;
             history.unread_calls.push_back(Call { pending, defect, has_key, read_count });
             match simulation.random.random_range(0..1000) {
@@ -181,9 +186,11 @@ async fn keyed_and_numbered_calls_to_a_component_and_to_a_promise_of_it_keep_one
 async fn keyed_calls_to_one_target_do_not_wait_for_each_others_acknowledgements() {
     let mut simulation = Simulation::new(1, 0).await;
     let workers = vec![simulation.spawn_worker(1)];
-    let root = simulation.import_roots(&Default::default(), [(1, workers)]).await.remove(0).remove(0);
+    let root =
+        simulation.import_roots(&Default::default(), [(1, workers)]).await.remove(0).remove(0);
     let start_ms = simulation.get_time_ms();
-    let calls = (0..200).map(|index| submit_call(&root, (index % 3 > 0).then(|| index.to_string()), None));
+    let calls =
+        (0..200).map(|index| submit_call(&root, (index % 3 > 0).then(|| index.to_string()), None));
     simulation.wait_for(futures::future::try_join_all(calls)).await.unwrap();
     let duration_ms = simulation.get_time_ms() - start_ms;
     assert!(duration_ms < 100, "duration_ms={duration_ms}");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatwork_abi::{Completion, Event, LocalName, Reason, ReplyMode, Syscall};
+use vatwork_abi::{Completion, Event, LocalName, ReplyMode, Syscall};
 use vatwork_kernel::KernelConfig;
 
 use super::*;
@@ -147,15 +147,6 @@ fn outcomes_far_past_the_quota_are_stored_on_full_disks() {
     assert!(responses.iter().all(is_fulfilled), "an outcome was dropped");
 }
 
-#[test]
-fn pending_calls_cannot_settle_far_past_the_quota_on_the_small_disk_of_a_minority() {
-    let small_disk = DiskSpace::new((1 << 30) + QUOTA_BYTES, 1 << 40);
-    let (mut client, _, responses) =
-        settle_numbered_calls(vec![small_disk, DiskSpace::default(), DiskSpace::default()]);
-    assert!(is_fulfilled(&responses[0]));
-    assert!(sum_bytes(&mut client) < 3 * QUOTA_BYTES);
-}
-
 /// Saves 30 numbered calls like those of [`settle_large_calls`], but in the session's shard, whose
 /// disks then have `spaces`. Returns a further call, and the responses to the waiting requests.
 fn settle_numbered_calls(spaces: Vec<DiskSpace>) -> (Client, (Process, Command), Vec<Response>) {
@@ -179,21 +170,13 @@ fn settle_numbered_calls(spaces: Vec<DiskSpace>) -> (Client, (Process, Command),
 }
 
 #[test]
-fn saved_call_with_a_large_result_above_the_quota_is_rolled_back_with_a_definite_rejection() {
+fn saved_calls_in_the_sessions_shard_are_delivered_above_the_quota() {
     for spaces in [
         vec![DiskSpace::default()],
         vec![create_full_disk(), DiskSpace::default(), DiskSpace::default()],
     ] {
-        let (mut client, _, responses) = settle_numbered_calls(spaces);
-        assert!(sum_bytes(&mut client) < 2 * QUOTA_BYTES, "the outcomes exceed 2 quotas");
-        let (results, refusals): (Vec<_>, Vec<_>) = responses.into_iter().partition(is_fulfilled);
-        assert!(!results.is_empty() && refusals.len() > 20);
-        for response in refusals {
-            let Response::Settled(Err(rejection)) = response else { panic!("{response:?}") };
-            let Reason::Failed { error } = &rejection.reason else { panic!("{rejection:?}") };
-            assert!(from_value::<String>(error).contains("client_quota_bytes=1048576"));
-            assert!(!rejection.is_outcome_unknown());
-        }
+        let (_, _, responses) = settle_numbered_calls(spaces);
+        assert!(responses.iter().all(is_fulfilled), "a saved call was rolled back");
     }
 }
 
@@ -235,9 +218,6 @@ fn every_committed_call_can_be_fetched_and_its_outcomes_fill_no_disk() {
                 .run_operation(&mut client, SessionOperation::Fetch(CommandId::Sequence(sequence)))
             {
                 Response::Settled(Ok(value)) => counts.push(from_value::<(u64, String)>(&value).0),
-                Response::Settled(Err(rejection)) if (shard, tail_call_count) == (1, 0) => {
-                    assert!(!rejection.is_outcome_unknown(), "{rejection:?}");
-                }
                 response => panic!("response={response:?}"),
             }
         }

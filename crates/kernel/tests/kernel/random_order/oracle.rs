@@ -67,6 +67,8 @@ impl<'a> Chain<'a> {
 pub struct Oracle<'a> {
     /// The shard of each component.
     shards: &'a [u32],
+    /// Those whose proofs have waited for a message until an operator terminated them.
+    terminated_actors: &'a BTreeSet<Actor>,
     /// In order of execution.
     steps: Vec<&'a Delivery>,
     /// Each action, with its delivery.
@@ -80,7 +82,11 @@ pub struct Oracle<'a> {
 }
 
 impl<'a> Oracle<'a> {
-    pub fn new(deliveries: &'a [Vec<Delivery>], shards: &'a [u32]) -> Self {
+    pub fn new(
+        deliveries: &'a [Vec<Delivery>],
+        shards: &'a [u32],
+        terminated_actors: &'a BTreeSet<Actor>,
+    ) -> Self {
         let mut steps = Vec::from_iter(deliveries.iter().flatten());
         steps.sort_by_key(|step| step.sequence);
         let actions = Vec::from_iter(
@@ -101,7 +107,7 @@ impl<'a> Oracle<'a> {
             }
         }
         let deliveries = steps.iter().filter_map(|step| Some((step.event?, *step))).collect();
-        Self { shards, steps, actions, causes, decisions, deliveries, exits }
+        Self { shards, terminated_actors, steps, actions, causes, decisions, deliveries, exits }
     }
 
     fn trace_chain(&self, mut promise: Id) -> Chain<'a> {
@@ -154,15 +160,16 @@ impl<'a> Oracle<'a> {
         })
     }
 
-    /// The component that must get a message which `sender` sent to `target`. An exit cancels one to a promise
-    /// that is undecided by then.
+    /// The component that must get a message which `sender` sent to `target`. `terminate` cancels one to a
+    /// promise that was undecided at the exit.
     fn find_receiver(&self, sender: Actor, target: Target) -> Option<Actor> {
         let chain = match target {
             Target::Component(actor) => return Some(actor),
             Target::Promise(promise) => self.trace_chain(promise),
         };
         let Some(ResultKind::Reference(actor)) = chain.result else { return None };
-        let exit_sequence = self.exits.get(&sender).map_or(u32::MAX, |exit| exit.sequence);
+        let exit = self.exits.get(&sender).filter(|_| self.terminated_actors.contains(&sender));
+        let exit_sequence = exit.map_or(u32::MAX, |exit| exit.sequence);
         chain.iter_steps().all(|step| step.sequence <= exit_sequence).then_some(actor)
     }
 

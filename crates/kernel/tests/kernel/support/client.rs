@@ -266,6 +266,23 @@ impl Client {
         }
     }
 
+    /// What `vatwork list --problems` gets from `shard`.
+    pub fn list_problems(&mut self, shard: u32) -> Vec<ComponentSummary> {
+        let (mut summaries, mut next_cursor) = (Vec::new(), Some(Vec::new()));
+        while let Some(cursor) = next_cursor {
+            let exits = ExitFilter::WithDeadLetters;
+            let filter = ComponentFilter { exits, has_problem: true, ..Default::default() };
+            let request = ShardRequest::Inspect(Query::ComponentSearch { filter, cursor });
+            let Response::Report(report) = self.run_request(shard, request) else {
+                panic!("expected a report");
+            };
+            let Report::ComponentSearch(page) = *report else { panic!("report={report:?}") };
+            summaries.extend(page.components);
+            next_cursor = page.cursor;
+        }
+        summaries
+    }
+
     pub fn list_dead_letters(&mut self, object: Slot) -> Vec<DeadLetter> {
         match self.query_owner(object, |component| Query::DeadLetters {
             component,
