@@ -102,7 +102,7 @@ impl Scenario {
             let state = self.client.get_shard(shard).state.clone();
             let mut rows = state.rows.take();
             rows.get_mut(SHARD_FORMAT.version_key).unwrap()[0] = FormatVersion::V3.0;
-            state.rows.replace(SHARD_FORMAT.migrate_rows(rows, FormatVersion::V4));
+            state.rows.replace(SHARD_FORMAT.migrate_rows(rows, FormatVersion::CURRENT));
             self.client.restart_leader(shard);
         }
     }
