@@ -10,5 +10,6 @@ Release 0.3 answered 400, also for a module with `on_trap = suspend`.
 **Fix.** The flag and the repeated notification are back, and [decoding has its own budget](../design/decoding-budget.md). Modules of the 0.3 SDK have both signals. Those of the 0.4 SDK have neither, and need a rebuild.
 
 **Test.** `arguments_that_exceed_a_limit_while_they_are_decoded_suspend_no_marked_method`, `end_of_the_decoding_renews_the_fuel_and_the_memory_once` and
-`undecodable_value_reaches_its_handler_as_an_invalid_result`. Each fails without the fix. The six reproductions have marked entry points and their earlier assertions again.
+`undecodable_value_reaches_its_handler_as_an_invalid_result`. The second fails without the fix. The others were not run without it; the script that the first replaces fails on 0.4.
+The six reproductions have marked entry points and their earlier assertions again.
 `known/costly_error_suspends_watcher` is an [expected failure](costly-error-suspends.md), as in 0.3.

@@ -8,6 +8,6 @@
 
 **Fix.** It marks those to the `Spawner` too. No other kernel object has an operators' method.
 
-**Test.** `redelivered_cancellation_of_a_spawn_is_refused` fails without the fix.
+**Test.** `redelivered_cancellation_of_a_spawn_is_refused`. It was not run without the fix; the script that it replaces fails on 0.4.
 
 **Cost.** None.
