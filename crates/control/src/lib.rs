@@ -17,6 +17,7 @@ mod placement;
 mod planner;
 mod report;
 mod schema;
+mod space_shortages;
 mod survey;
 mod token_history;
 

@@ -144,19 +144,19 @@ impl ClusterLoad {
             || spare_nodes.all(|&node| Some(self.get_domain_cost(node, members)) >= max_cost)
     }
 
-    /// Chooses a node to add to `members`: by `has_failed_link`, then by failure domain, then by load,
+    /// Chooses a node to add to `members`: by `is_blocked`, then by failure domain, then by load,
     /// then by the fewest new peer connections.
     pub fn choose_replica(
         &self,
         members: &BTreeSet<NodeId>,
-        has_failed_link: impl Fn(NodeId) -> bool,
+        is_blocked: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         self.nodes
             .iter()
             .filter(|(node, load)| load.is_eligible && !members.contains(node))
             .min_by_key(|(node, load)| {
                 (
-                    has_failed_link(**node),
+                    is_blocked(**node),
                     self.get_domain_cost(**node, members),
                     load.weight.get_total() / BASE_WEIGHT,
                     members.difference(&load.peers).count(),

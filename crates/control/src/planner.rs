@@ -11,6 +11,7 @@ use crate::{
     ControlConfig,
     link_health::LinkHealth,
     placement::{ClusterLoad, DeliveryRates, Weight, get_shard_weight},
+    space_shortages::SpaceShortages,
 };
 
 /// Most snapshots that one node receives at a time.
@@ -24,6 +25,7 @@ pub struct Planner<'a> {
     /// Nodes that have been down for longer than the replacement timeout.
     failed_nodes: &'a BTreeSet<NodeId>,
     links: &'a LinkHealth,
+    shortages: &'a SpaceShortages,
     load: ClusterLoad,
     can_start_move: bool,
     has_extra_control_voters: bool,
@@ -37,21 +39,30 @@ impl<'a> Planner<'a> {
         rates: &'a DeliveryRates,
         failed_nodes: &'a BTreeSet<NodeId>,
         links: &'a LinkHealth,
+        shortages: &'a SpaceShortages,
         config: &ControlConfig,
     ) -> Self {
-        // A move without a quorum makes no progress, and must not block the others.
-        let moves = map
-            .shards
-            .values()
-            .filter(|placement| placement.is_moving() && map.has_quorum(placement));
-        let can_start_move = moves.count() < config.max_concurrent_moves;
+        // A move without a quorum or without space makes no progress, and must not block the others.
+        let (mut load, mut move_count) = (ClusterLoad::from_map(map, rates), 0);
+        for (&shard, placement) in map.shards.iter().filter(|(_, placement)| placement.is_moving())
+        {
+            let mut is_waiting = false;
+            for node in placement.replicas.difference(&placement.previous_replicas) {
+                if shortages.is_waiting(shard, *node) {
+                    is_waiting = true;
+                    load.nodes.entry(*node).and_modify(|load| load.incoming_move_count -= 1);
+                }
+            }
+            move_count += usize::from(!is_waiting && map.has_quorum(placement));
+        }
         Self {
             map,
             rates,
             failed_nodes,
             links,
-            load: ClusterLoad::from_map(map, rates),
-            can_start_move,
+            shortages,
+            load,
+            can_start_move: move_count < config.max_concurrent_moves,
             has_extra_control_voters: config.has_extra_voters,
         }
     }
@@ -61,8 +72,11 @@ impl<'a> Planner<'a> {
         self.find_change(|shard, placement| self.shrink_shard(shard, placement))
             .or_else(|| self.find_change(|shard, placement| self.repair_shard(shard, placement)))
             .or_else(|| self.redirect_blocked_move())
+            .or_else(|| {
+                self.find_change(|shard, placement| self.replace_waiting_replica(shard, placement))
+            })
             .or_else(|| self.find_change(|_, placement| self.choose_primary_leader(placement)))
-            .or_else(|| self.find_change(|_, placement| self.spread_shard(placement)))
+            .or_else(|| self.find_change(|shard, placement| self.spread_shard(shard, placement)))
             .or_else(|| self.separate_control_group())
             .or_else(|| self.balance_replicas())
             .or_else(|| self.balance_leaders())
@@ -108,6 +122,7 @@ impl<'a> Planner<'a> {
         let outgoing = placement.replicas.iter().copied().max_by_key(|&node| {
             let load = &self.load.nodes[&node];
             (
+                self.shortages.is_waiting(shard, node),
                 self.map.down_nodes.contains(&node),
                 !load.is_eligible,
                 self.load.get_domain_cost(node, &placement.replicas),
@@ -116,7 +131,10 @@ impl<'a> Planner<'a> {
             )
         })?;
         // A member that is still being added is no substitute for `outgoing` yet.
-        if placement.is_moving() && !self.failed_nodes.contains(&outgoing) {
+        if placement.is_moving()
+            && !self.failed_nodes.contains(&outgoing)
+            && !self.shortages.is_waiting(shard, outgoing)
+        {
             return None;
         }
         self.create_move(placement, exclude_node(&placement.replicas, Some(outgoing)), None)
@@ -133,9 +151,9 @@ impl<'a> Planner<'a> {
             return None;
         }
         let members = exclude_node(&placement.replicas, outgoing);
-        // A failed link may have recovered, so it does not exclude the only spare node.
+        // A link may recover and space may return, so neither excludes the only spare node.
         let incoming =
-            self.load.choose_replica(&members, |node| self.has_failed_link(placement, node))?;
+            self.load.choose_replica(&members, |node| self.is_blocked(shard, placement, node))?;
         self.create_move(placement, members, Some(incoming))
     }
 
@@ -150,7 +168,7 @@ impl<'a> Planner<'a> {
                 return None;
             }
             let members = exclude_node(&placement.replicas, Some(target));
-            if let Some(incoming) = self.choose_reachable_replica(placement, &members) {
+            if let Some(incoming) = self.choose_reachable_replica(shard, placement, &members) {
                 return Some((shard, self.create_move(placement, members, Some(incoming))?));
             }
             let mut candidates = members;
@@ -163,17 +181,44 @@ impl<'a> Planner<'a> {
         })
     }
 
+    /// Replaces a replica that waits for disk space. Choosing the node that the shard was to leave
+    /// ends its move.
+    fn replace_waiting_replica(
+        &self,
+        shard: ShardId,
+        placement: &ShardPlacement,
+    ) -> Option<ShardPlacement> {
+        let &waiting_node =
+            placement.replicas.iter().find(|&&node| self.shortages.is_waiting(shard, node))?;
+        if placement.is_forming() || !self.map.has_quorum(placement) {
+            return None;
+        }
+        let members = exclude_node(&placement.replicas, Some(waiting_node));
+        let incoming = self.choose_reachable_replica(shard, placement, &members)?;
+        // A waiting move counts toward no limit, so it resumes like a new one.
+        if !self.is_within_move_limits(Some(incoming)) {
+            return None;
+        }
+        self.create_move(placement, members, Some(incoming))
+    }
+
+    /// Whether a snapshot of `shard` is unlikely to reach `node`, or to fit there.
+    fn is_blocked(&self, shard: ShardId, placement: &ShardPlacement, node: NodeId) -> bool {
+        self.has_failed_link(placement, node) || self.shortages.lacks_space(shard, node)
+    }
+
     fn has_failed_link(&self, placement: &ShardPlacement, node: NodeId) -> bool {
         self.links.has_failed_link(node, placement.iter_nodes())
     }
 
     fn choose_reachable_replica(
         &self,
+        shard: ShardId,
         placement: &ShardPlacement,
         members: &BTreeSet<NodeId>,
     ) -> Option<NodeId> {
-        let has_failed_link = |node| self.has_failed_link(placement, node);
-        self.load.choose_replica(members, has_failed_link).filter(|&node| !has_failed_link(node))
+        let is_blocked = |node| self.is_blocked(shard, placement, node);
+        self.load.choose_replica(members, is_blocked).filter(|&node| !is_blocked(node))
     }
 
     /// Replaces a preferred leader outside the primary domain with a voter inside it.
@@ -196,7 +241,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Moves a replica to a failure domain that has fewer of them, or as many and is the primary one.
-    fn spread_shard(&self, placement: &ShardPlacement) -> Option<ShardPlacement> {
+    fn spread_shard(&self, shard: ShardId, placement: &ShardPlacement) -> Option<ShardPlacement> {
         if self.load.is_spread(&placement.replicas) || !self.is_stable(placement) {
             return None;
         }
@@ -208,7 +253,7 @@ impl<'a> Planner<'a> {
         });
         candidates.into_iter().find_map(|outgoing| {
             let members = exclude_node(&placement.replicas, Some(outgoing));
-            let incoming = self.choose_reachable_replica(placement, &members)?;
+            let incoming = self.choose_reachable_replica(shard, placement, &members)?;
             let get_cost = |node| self.load.get_domain_cost(node, &members);
             if get_cost(incoming) >= get_cost(outgoing) {
                 return None;
@@ -236,7 +281,7 @@ impl<'a> Planner<'a> {
             let candidates = self.load.nodes.iter().filter(|&(&node, load)| {
                 load.is_eligible
                     && !placement.replicas.contains(&node)
-                    && !self.has_failed_link(placement, node)
+                    && !self.is_blocked(ShardId::CONTROL, placement, node)
                     && get_cost(node) <= get_cost(outgoing)
             });
             let (&incoming, _) = candidates
@@ -283,7 +328,7 @@ impl<'a> Planner<'a> {
         candidates.into_iter().find_map(|(_, _, weight, shard, outgoing)| {
             let placement = &self.map.shards[&shard];
             let members = exclude_node(&placement.replicas, Some(outgoing));
-            let incoming = self.choose_reachable_replica(placement, &members)?;
+            let incoming = self.choose_reachable_replica(shard, placement, &members)?;
             let get_cost = |node| self.load.get_domain_cost(node, &members);
             if get_cost(incoming) > get_cost(outgoing)
                 || !is_imbalanced(get_node_weight(outgoing), get_node_weight(incoming), weight)
@@ -337,7 +382,7 @@ impl<'a> Planner<'a> {
             if !is_imbalanced(source.leader, 0, weight.leader)
                 || idle.weight.replica > source.replica + weight.replica
                 || members.contains(&incoming)
-                || self.has_failed_link(placement, incoming)
+                || self.is_blocked(shard, placement, incoming)
                 || get_cost(incoming) > get_cost(outgoing)
             {
                 return None;
@@ -362,6 +407,13 @@ impl<'a> Planner<'a> {
             && placement.replicas.is_disjoint(&self.map.down_nodes)
     }
 
+    fn is_within_move_limits(&self, incoming: Option<NodeId>) -> bool {
+        self.can_start_move
+            && incoming.is_none_or(|node| {
+                self.load.nodes[&node].incoming_move_count < MAX_INCOMING_MOVE_COUNT
+            })
+    }
+
     /// Returns the placement on `members` and `incoming`, unless that exceeds a limit on moves.
     fn create_move(
         &self,
@@ -371,11 +423,7 @@ impl<'a> Planner<'a> {
     ) -> Option<ShardPlacement> {
         let mut next = placement.clone();
         // Redirecting a move is always allowed, so moves cannot wait for each other in a cycle.
-        let is_within_limits = self.can_start_move
-            && incoming.is_none_or(|node| {
-                self.load.nodes[&node].incoming_move_count < MAX_INCOMING_MOVE_COUNT
-            });
-        if !placement.is_moving() && !is_within_limits {
+        if !placement.is_moving() && !self.is_within_move_limits(incoming) {
             return None;
         }
         // The target that a redirection abandons may have become a voter already.

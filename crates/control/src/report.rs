@@ -35,6 +35,8 @@ pub struct NodeReport {
     pub staged_version: Option<FormatVersion>,
     /// The version of the map on the disk of `node`. 0 if another node reports for it.
     pub durable_map_version: u64,
+    /// The shards whose replica on `node` waits for the disk space for a snapshot.
+    pub shards_without_space: BTreeSet<ShardId>,
 }
 
 impl NodeReport {
@@ -49,6 +51,7 @@ impl NodeReport {
             newest_version: None,
             staged_version: None,
             durable_map_version: 0,
+            shards_without_space: BTreeSet::new(),
         }
     }
 }

@@ -8,7 +8,7 @@ use std::{
 
 use vatwork_control::{BootstrapConfig, BootstrapError, ControlConfig};
 use vatwork_kernel::KernelConfig;
-use vatwork_replication::ReplicationConfig;
+use vatwork_replication::{ReplicationConfig, SnapshotReservations};
 use vatwork_storage::{LogStore, MemoryDisk, StateStore};
 use vatwork_types::{NodeId, ShardId, cluster_map::NodeDescriptor};
 
@@ -50,6 +50,8 @@ pub struct HostConfig {
     pub kernel: KernelConfig,
     pub replication: ReplicationConfig,
     pub control: ControlConfig,
+    /// Shared by the clones of this configuration, and so by all workers of the node.
+    pub snapshot_reservations: SnapshotReservations,
 }
 
 impl HostConfig {
@@ -78,6 +80,7 @@ impl HostConfig {
             kernel: KernelConfig::default(),
             replication: ReplicationConfig::default(),
             control: ControlConfig::default(),
+            snapshot_reservations: SnapshotReservations::default(),
         }
     }
 }

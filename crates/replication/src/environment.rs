@@ -9,10 +9,10 @@ use std::{
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vatwork_storage::{LogStore, StateStore};
-use vatwork_types::{MonotonicTime, NodeId, ShardId};
+use vatwork_types::{DiskSpace, MonotonicTime, NodeId, ShardId};
 
 use crate::{
-    Event, Message, ReplicationConfig,
+    Event, Message, ReplicationConfig, SnapshotReservations,
     log_writer::LogWriter,
     membership::{Address, Serial},
     message::Body,
@@ -48,6 +48,8 @@ pub(crate) struct Environment {
     pub next_chunk_time: MonotonicTime,
     /// Per group: the size of the retained entries that the node's disk has room for.
     pub retention_capacity_bytes: u64,
+    pub disk_space: DiskSpace,
+    pub snapshot_reservations: SnapshotReservations,
     random: ChaCha8Rng,
 }
 
@@ -63,6 +65,8 @@ impl Environment {
         random.set_stream(node.0.into());
         Self {
             retention_capacity_bytes: u64::MAX,
+            disk_space: DiskSpace::default(),
+            snapshot_reservations: SnapshotReservations::default(),
             config,
             node,
             boot_id,

@@ -110,6 +110,11 @@ pub(crate) enum Body {
         boot_id: u64,
         membership: Membership,
     },
+
+    /// Answers the header of a snapshot for which the receiver's disk has no space.
+    SnapshotRefusal {
+        transfer: TransferId,
+    },
 }
 
 /// What a node knows about a group. The default means nothing.
@@ -140,7 +145,11 @@ pub(crate) struct SnapshotChunk {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ChunkContent {
-    Header(StateDescriptor),
+    /// The rows take about `estimated_bytes` of the sender's disk.
+    Header {
+        state: StateDescriptor,
+        estimated_bytes: u64,
+    },
     /// An encoded write set.
     Rows(Bytes),
     End,

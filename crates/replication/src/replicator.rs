@@ -16,7 +16,7 @@ use vatwork_types::{
 
 use crate::{
     ChangeReader, ChangesError, Event, Message, OpenError, OverrideError, ReplicaStatus,
-    ReplicationConfig, WaitReason,
+    ReplicationConfig, SnapshotReservations, WaitReason,
     bootstrap::Bootstrap,
     environment::Environment,
     membership::Target,
@@ -70,6 +70,11 @@ impl Replicator {
             truncation_deadline: None,
             is_truncation_urgent: false,
         }
+    }
+
+    /// Replicators that share a disk must share `reservations`, before their first input.
+    pub fn set_snapshot_reservations(&mut self, reservations: SnapshotReservations) {
+        self.environment.snapshot_reservations = reservations;
     }
 
     /// Loads a shard that the log lists. It must precede every other input for that shard.
@@ -237,10 +242,13 @@ impl Replicator {
         self.slots.values().filter_map(Slot::get_replica).any(Replica::is_catching_up)
     }
 
-    /// Whether `shard` has a learner on a live node. A handover would restart its snapshot.
+    /// Whether `shard` has a learner on a live node that has not refused its snapshot. A handover
+    /// would restart that snapshot.
     pub fn has_live_learner(&self, shard: ShardId) -> bool {
         self.get_replica(shard).is_some_and(|replica| {
-            replica.membership.iter_non_voters().any(|member| self.environment.is_live(member.node))
+            replica.membership.iter_non_voters().any(|member| {
+                self.environment.is_live(member.node) && !replica.has_refused_snapshot(member)
+            })
         })
     }
 
@@ -412,8 +420,10 @@ impl Replicator {
     }
 
     /// Limits the entries that each group retains for lagging followers. The limit falls as the disk
-    /// fills, so that any number of groups leave half of its reserve free.
+    /// fills, so that any number of groups leave half of its reserve free. Incoming snapshots must fit
+    /// into `disk_space` too.
     pub fn set_disk_space(&mut self, disk_space: DiskSpace) {
+        self.environment.disk_space = disk_space;
         let usable_bytes =
             disk_space.get_free_bytes().saturating_sub(disk_space.get_reserve_bytes() / 2);
         self.environment.retention_capacity_bytes = usable_bytes / 2;

@@ -43,6 +43,7 @@ pub enum WaitReason {
     PossibleMembers,
     FencedHistory,
     ForcedRecovery,
+    DiskSpace { required_bytes: u64, available_bytes: u64 },
 }
 
 /// Why a replica has refused an operator's override. It is unchanged.
@@ -93,6 +94,11 @@ impl fmt::Display for WaitReason {
             Self::Snapshot { received_bytes } => {
                 write!(formatter, "a snapshot (received_bytes={received_bytes})")
             }
+            Self::DiskSpace { required_bytes, available_bytes } => write!(
+                formatter,
+                "disk space for a snapshot (required_bytes={required_bytes}, \
+                 available_bytes={available_bytes}); free space on this node, or add a node"
+            ),
             Self::PossibleMembers => formatter.write_str(
                 "a newer cluster map from a peer; if data_dir is a copy, for a peer with newer data, \
                  or for `vatwork cluster vouch` if no newer copy has ever run",

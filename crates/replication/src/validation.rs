@@ -96,8 +96,8 @@ impl SnapshotChunk {
     fn is_valid(&self) -> bool {
         is_valid_term(self.transfer.term)
             && match &self.content {
-                ChunkContent::Header(header) => {
-                    header.position.is_valid() && header.membership.is_valid()
+                ChunkContent::Header { state, .. } => {
+                    state.position.is_valid() && state.membership.is_valid()
                 }
                 ChunkContent::Rows(rows) => is_valid_write_set(rows),
                 ChunkContent::End => true,

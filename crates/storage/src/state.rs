@@ -38,6 +38,10 @@ pub trait StateStore: Send + Sync {
     /// Captures the current rows of `shard`. Later writes do not affect the result.
     fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader>;
 
+    /// About the disk space that the rows of `shard` take. It can omit unflushed writes, and include
+    /// deleted rows whose space is about to return.
+    fn estimate_shard_bytes(&self, shard: ShardId) -> u64;
+
     /// Makes `reader` prefetch on a background thread, if this store's snapshots do.
     fn add_prefetching(&self, reader: Box<dyn SnapshotReader>) -> Box<dyn SnapshotReader> {
         reader

@@ -420,5 +420,7 @@ fn space_of_deleted_rows_returns_without_further_writes() {
     }
     let live_bytes = ROW_BYTES as u64 * u64::from(ROW_COUNT);
     wait_until(&|| measure_table_bytes(directory.path()) < live_bytes + live_bytes / 4);
+    assert!(store.estimate_shard_bytes(SHARDS[1]) > live_bytes * 9 / 10);
+    assert!(store.estimate_shard_bytes(SHARDS[0]) < live_bytes / 10);
     assert_eq!(store.create_reader(SHARDS[1]).get(&create_key(3, ROW_COUNT - 1)), Some(value));
 }

@@ -40,7 +40,9 @@ use crate::{
     node_health::NodeHealth,
     placement::DeliveryRates,
     planner::Planner,
-    schema, token_history,
+    schema,
+    space_shortages::SpaceShortages,
+    token_history,
 };
 
 /// The least time between planning steps, which limits the rate of new map versions.
@@ -78,6 +80,7 @@ pub struct Controller {
     shard_waiters: BTreeMap<ReplyAddress, ShardId>,
     health: NodeHealth,
     links: LinkHealth,
+    shortages: SpaceShortages,
     rates: DeliveryRates,
     /// They replace `rates` at `rate_deadline`.
     collected_rates: DeliveryRates,
@@ -146,6 +149,7 @@ impl Controller {
             shard_waiters: BTreeMap::new(),
             health,
             links: LinkHealth::default(),
+            shortages: SpaceShortages::default(),
             rates: DeliveryRates::new(),
             collected_rates: DeliveryRates::new(),
             rate_deadline: None,
@@ -353,6 +357,9 @@ impl Controller {
                 self.health.start_probe(now, peer);
             }
         }
+        for shard in report.shards_without_space {
+            self.shortages.handle_report(now, shard, node);
+        }
         for (shard, membership) in report.memberships {
             let MembershipReport { mut voters, target_version, history_number } = membership;
             let Some(mut placement) = self.map.shards.get(&shard).cloned() else { continue };
@@ -386,9 +393,16 @@ impl Controller {
         let failed_nodes =
             self.health.update_down_nodes(now, replacement_timeout, &mut self.map.down_nodes);
         self.links.remove_expired_links(now);
+        self.shortages.remove_expired_reports(now);
         for _ in 0..MAX_CHANGES_PER_STEP {
-            let planner =
-                Planner::new(&self.map, &self.rates, failed_nodes, &self.links, &self.config);
+            let planner = Planner::new(
+                &self.map,
+                &self.rates,
+                failed_nodes,
+                &self.links,
+                &self.shortages,
+                &self.config,
+            );
             let Some((shard, placement)) = planner.find_next_change() else { return false };
             tracing::info!(%shard, ?placement, "placement changed");
             self.map.shards.insert(shard, placement);
@@ -429,6 +443,7 @@ impl LeaderStateMachine for Controller {
         let deadlines = [
             self.health.get_next_deadline(),
             self.links.get_next_deadline(),
+            self.shortages.get_next_deadline(),
             self.rate_deadline,
             self.expiry_deadline,
         ];

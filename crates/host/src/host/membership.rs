@@ -21,6 +21,7 @@ use crate::{
     delivery_rates::SAMPLE_TICK_COUNT,
     map_cache::MapCache,
     wire::{LeaderInput, PeerMessage},
+    worker::WorkerSummary,
 };
 
 /// The period of probes to gossip neighbours, and of storing a changed map.
@@ -226,7 +227,8 @@ impl Host {
                 placement.is_forming() || placement.is_moving() || !map.has_quorum(placement)
             })
         };
-        let memberships: BTreeMap<_, _> = (self.workers.get_summary().replicas.into_iter())
+        let WorkerSummary { replicas, shards_without_space, .. } = self.workers.get_summary();
+        let memberships: BTreeMap<_, _> = (replicas.into_iter())
             .filter(|replica| replica.role == ReplicaRole::Leader && is_changing(replica.shard))
             .map(|replica| {
                 let (voters, target_version) = (replica.voters, replica.target_version);
@@ -240,6 +242,7 @@ impl Host {
             && staged_version.is_none()
             && map.format.get_newest_version(node) == newest_version
             && memberships.is_empty()
+            && shards_without_space.is_empty()
             && delivery_rates.is_empty()
             && !map.down_nodes.contains(&node)
             && map.former_lease_groups.is_empty()
@@ -256,6 +259,7 @@ impl Host {
             newest_version: Some(newest_version),
             staged_version,
             durable_map_version: self.map_cache.poll_durable_version(),
+            shards_without_space,
         };
         self.route_input(now, ShardId::CONTROL, LeaderInput::Report(Box::new(report)));
     }

@@ -99,13 +99,14 @@ impl Worker {
     pub fn new(config: &HostConfig, stores: Stores, engine: Rc<dyn Engine>) -> Self {
         let (modules, written_modules) = mpsc::channel();
         let observer = Arc::new(ModuleObserver::new(stores.state.clone(), modules));
-        let replicator = Replicator::new(
+        let mut replicator = Replicator::new(
             config.replication.clone(),
             config.node,
             config.boot_id,
             stores.log,
             observer,
         );
+        replicator.set_snapshot_reservations(config.snapshot_reservations.clone());
         Self {
             index: 0,
             config: config.clone(),

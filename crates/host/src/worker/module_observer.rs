@@ -100,6 +100,10 @@ impl StateStore for ModuleObserver {
         self.store.request_flush();
     }
 
+    fn estimate_shard_bytes(&self, shard: ShardId) -> u64 {
+        self.store.estimate_shard_bytes(shard)
+    }
+
     fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader> {
         self.store.open_snapshot(shard)
     }

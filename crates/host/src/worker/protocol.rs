@@ -173,6 +173,8 @@ pub struct WorkerSummary {
     pub awaited_nodes: BTreeMap<ShardId, BTreeSet<NodeId>>,
     /// The replicas that vote in their groups, with or without a leader.
     pub recovered_shards: BTreeSet<ShardId>,
+    /// The replicas that wait for the disk space for a snapshot.
+    pub shards_without_space: BTreeSet<ShardId>,
     /// A leader on this worker would have to wait for its modules.
     pub is_compiling: bool,
     pub is_catching_up: bool,
@@ -189,6 +191,7 @@ impl WorkerSummary {
             map_version,
             awaited_nodes,
             recovered_shards,
+            shards_without_space,
             is_compiling,
             is_catching_up,
             proposals,
@@ -198,6 +201,7 @@ impl WorkerSummary {
         self.map_version = self.map_version.min(*map_version);
         self.awaited_nodes.extend(awaited_nodes.clone());
         self.recovered_shards.extend(recovered_shards);
+        self.shards_without_space.extend(shards_without_space);
         self.is_compiling |= is_compiling;
         self.is_catching_up |= is_catching_up;
         self.proposals += *proposals;

@@ -1,5 +1,7 @@
 //! Describes a worker's replicas to the host.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use vatwork_replication::{WaitReason, get_history_number};
 use vatwork_types::{
     ShardId,
@@ -22,13 +24,18 @@ impl Worker {
         }
         let shards = self.replicator.list_shards().into_iter();
         let replicas = Vec::from_iter(shards.filter_map(|shard| self.summarize_replica(shard)));
-        let waiting_replicas = replicas.iter().filter(|replica| replica.waiting_for.is_some());
-        let awaited_nodes = waiting_replicas.filter_map(|replica| {
-            match self.replicator.get_status(replica.shard)?.waiting_for? {
-                WaitReason::RecoveryAnswers { nodes } => Some((replica.shard, nodes)),
-                _ => None,
+        let (mut awaited_nodes, mut shards_without_space) = (BTreeMap::new(), BTreeSet::new());
+        for replica in replicas.iter().filter(|replica| replica.waiting_for.is_some()) {
+            match self.replicator.get_status(replica.shard).and_then(|status| status.waiting_for) {
+                Some(WaitReason::RecoveryAnswers { nodes }) => {
+                    awaited_nodes.insert(replica.shard, nodes);
+                }
+                Some(WaitReason::DiskSpace { .. }) => {
+                    shards_without_space.insert(replica.shard);
+                }
+                _ => {}
             }
-        });
+        }
         let is_recovered = |replica: &&ReplicaSummary| {
             let get_reason = || self.replicator.get_status(replica.shard)?.waiting_for;
             replica.waiting_for.is_none() || matches!(get_reason(), None | Some(WaitReason::Leader))
@@ -39,7 +46,8 @@ impl Worker {
                 .filter(is_recovered)
                 .map(|replica| replica.shard)
                 .collect(),
-            awaited_nodes: awaited_nodes.collect(),
+            awaited_nodes,
+            shards_without_space,
             replicas,
             map_version: self.map.version,
             monitored_peers,

@@ -24,5 +24,6 @@ mod replica_count;
 mod requests;
 mod setup;
 mod sites;
+mod snapshot_space;
 mod stalls;
 mod starvation;

@@ -22,7 +22,7 @@ impl Replica {
     pub fn is_catching_up(&self) -> bool {
         let backlog_bytes = self.get_bytes_after(self.raft.raft_log.applied)
             - self.get_bytes_after(self.get_applicable_index());
-        (!self.has_state && self.get_leader().is_some())
+        (!self.has_state && self.get_leader().is_some() && self.space_shortage.is_none())
             || backlog_bytes > MAX_BACKLOG_BYTES
             || self.awaits_long_step()
     }

@@ -62,6 +62,8 @@ pub(super) struct Follower {
     /// What has been sent of that snapshot. As much log is retained, because it costs less than the
     /// next snapshot, which the log would outgrow again.
     pub snapshot_bytes: u64,
+    /// Set from a refusal until the follower accepts a snapshot: when to offer the next one.
+    pub snapshot_retry_time: Option<MonotonicTime>,
     /// The match index when `probe_deadline` was set.
     previous_match_index: u64,
     /// The number of consecutive retransmit intervals without progress.
@@ -87,7 +89,7 @@ impl Replica {
             environment.events.push_back(Event::LeadershipLost { shard: self.shard });
         }
         if self.is_leader() {
-            self.incoming_snapshot = None;
+            (self.incoming_snapshot, self.space_shortage) = (None, None);
             self.update_followers();
         }
     }

@@ -23,8 +23,11 @@ use vatwork_types::{MonotonicTime, NodeId, ReplicaId, ShardId, status::ReplicaRo
 
 pub use self::histories::{FROZEN_HISTORY_NUMBER, get_history_number};
 use self::{
-    election::Election, leadership::Leadership, persistence::Persistence, recovery::Recovery,
-    snapshot_receiver::IncomingSnapshot,
+    election::Election,
+    leadership::Leadership,
+    persistence::Persistence,
+    recovery::Recovery,
+    snapshot_receiver::{IncomingSnapshot, SpaceShortage},
 };
 use crate::{
     ReplicaStatus, WaitReason,
@@ -50,6 +53,7 @@ pub(crate) struct Replica {
     /// only electable one, so it can lead, but only to replicate that log and hand over.
     has_state: bool,
     incoming_snapshot: Option<IncomingSnapshot>,
+    space_shortage: Option<SpaceShortage>,
     persistence: Persistence,
     recovery: Recovery,
     /// The entries after each of these are retained for a reader of changes.
@@ -149,6 +153,9 @@ impl Replica {
             Body::SnapshotAck { transfer, next_number } => {
                 self.handle_snapshot_ack(environment, sender, transfer, next_number);
             }
+            Body::SnapshotRefusal { transfer } => {
+                self.handle_snapshot_refusal(environment, sender, transfer)
+            }
             // The remaining messages are addressed to the node, and the slot handles them.
             _ => {}
         }
@@ -237,6 +244,10 @@ impl Replica {
     fn get_wait_reason(&self) -> Option<WaitReason> {
         if self.is_superseded() && self.get_leader().is_none() {
             return Some(WaitReason::ForcedRecovery);
+        }
+        if let Some(shortage) = self.space_shortage.filter(|_| !self.recovery.is_recovering()) {
+            let SpaceShortage { required_bytes, available_bytes, .. } = shortage;
+            return Some(WaitReason::DiskSpace { required_bytes, available_bytes });
         }
         if !self.has_state && !self.recovery.is_recovering() {
             let snapshot = self.incoming_snapshot.as_ref();

@@ -114,6 +114,7 @@ impl Replica {
             preferred_successor: None,
             has_state: record.base.index == 0,
             incoming_snapshot: None,
+            space_shortage: None,
             recovery: Default::default(),
             min_history_number: 0,
             feed_indexes: Vec::new(),

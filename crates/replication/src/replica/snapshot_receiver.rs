@@ -3,18 +3,44 @@
 //! The old rows are deleted first, so an installation needs neither memory nor a second copy on
 //! disk. That costs no availability: the replica lacks committed entries, so it is not electable, and
 //! it still votes with its log, which is replaced only once the new rows are flushed.
+//!
+//! No snapshot may fill the disk. A header is accepted only if the sender's estimate fits beside the
+//! node's other incoming snapshots, and each chunk only while the measured space lasts. See
+//! `journal/design/snapshot-admission.md`.
 
 use std::time::Duration;
 
-use super::Replica;
+use vatwork_types::MonotonicTime;
+
+use super::{Replica, snapshot_sender::OFFER_INTERVAL};
 use crate::{
     environment::Environment,
     membership::Address,
     message::{Body, ChunkContent, SnapshotChunk, StateDescriptor, TransferId},
     record::encode_applied_state,
+    snapshot_space::SnapshotReservation,
 };
 
 const STORE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a transfer without space waits for compactions, before its rows are deleted.
+const MAX_PAUSE_DURATION: Duration = Duration::from_secs(30);
+/// How long snapshots are refused after that, because the same estimate would fit again.
+const DISCARD_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// A shortage ends this long after the last offer: another leader may have the missing entries.
+const SHORTAGE_TIMEOUT: Duration = OFFER_INTERVAL.saturating_mul(5);
+/// Components can grow until equal disks are at their reserves, and a voter that has missed some of
+/// that growth must still catch up. So it can use this fraction of the reserve.
+const VOTER_RESERVE_DIVISOR: u64 = 4;
+
+/// Why the replica refuses snapshots.
+#[derive(Clone, Copy)]
+pub(super) struct SpaceShortage {
+    pub required_bytes: u64,
+    pub available_bytes: u64,
+    /// No snapshot is accepted before this time.
+    retry_time: MonotonicTime,
+    expiry_time: MonotonicTime,
+}
 
 pub(super) struct IncomingSnapshot {
     sender: Address,
@@ -27,6 +53,10 @@ pub(super) struct IncomingSnapshot {
     pub received_bytes: u64,
     /// Every row is written, and a flush is requested.
     is_complete: bool,
+    estimated_bytes: u64,
+    reservation: SnapshotReservation,
+    /// Set while the next chunk does not fit.
+    discard_time: Option<MonotonicTime>,
 }
 
 impl IncomingSnapshot {
@@ -47,7 +77,13 @@ impl Replica {
         let mut next_number = None;
         if transfer.term >= self.raft.term {
             self.follow_leader(environment, sender, transfer.term, chunk.boot_id);
-            next_number = self.write_snapshot_chunk(environment, sender, chunk);
+            if let ChunkContent::Header { state, estimated_bytes } = &chunk.content
+                && self.needs_snapshot(transfer, state)
+                && !self.admit_snapshot(environment, sender, transfer, state, *estimated_bytes)
+            {
+                return self.send_message(environment, sender, Body::SnapshotRefusal { transfer });
+            }
+            next_number = self.write_snapshot_chunk(environment, chunk);
         }
         self.send_message(environment, sender, Body::SnapshotAck { transfer, next_number });
     }
@@ -62,34 +98,107 @@ impl Replica {
             && self.incoming_snapshot.as_ref().is_none_or(|snapshot| snapshot.transfer < transfer)
     }
 
+    /// The free space that a snapshot may take.
+    fn get_usable_bytes(&self, environment: &Environment) -> u64 {
+        let space = environment.disk_space;
+        let allowance_bytes = match self.membership.is_voter(self.address) {
+            true => space.get_reserve_bytes() / VOTER_RESERVE_DIVISOR,
+            false => 0,
+        };
+        (space.get_free_bytes() + allowance_bytes).saturating_sub(space.get_reserve_bytes())
+    }
+
+    /// Begins the installation if the snapshot fits. A refusal keeps complete rows, which a forced
+    /// recovery can use.
+    fn admit_snapshot(
+        &mut self,
+        environment: &Environment,
+        sender: Address,
+        transfer: TransferId,
+        header: &StateDescriptor,
+        estimated_bytes: u64,
+    ) -> bool {
+        let now = environment.now;
+        if let Some(shortage) = &mut self.space_shortage
+            && now < shortage.retry_time
+        {
+            shortage.expiry_time = now + SHORTAGE_TIMEOUT;
+            return false;
+        }
+        self.discard_incoming_snapshot(environment);
+        let replaced_bytes = environment.state.estimate_shard_bytes(self.shard);
+        let required_bytes = estimated_bytes.saturating_sub(replaced_bytes);
+        let usable_bytes = self.get_usable_bytes(environment);
+        let reservations = &environment.snapshot_reservations;
+        let reservation = match reservations.reserve_bytes(required_bytes, usable_bytes) {
+            Ok(reservation) => reservation,
+            Err(available_bytes) => {
+                self.record_space_shortage(now, required_bytes, available_bytes, Duration::ZERO);
+                return false;
+            }
+        };
+        environment.state.clear_shard(self.shard);
+        (self.has_state, self.space_shortage) = (false, None);
+        self.incoming_snapshot = Some(IncomingSnapshot {
+            sender,
+            transfer,
+            header: header.clone(),
+            next_number: 1,
+            acknowledged_number: 1,
+            received_bytes: 0,
+            is_complete: false,
+            estimated_bytes,
+            reservation,
+            discard_time: None,
+        });
+        true
+    }
+
+    fn discard_incoming_snapshot(&mut self, environment: &Environment) {
+        if self.incoming_snapshot.take().is_some() {
+            environment.state.clear_shard(self.shard);
+        }
+    }
+
+    fn record_space_shortage(
+        &mut self,
+        now: MonotonicTime,
+        required_bytes: u64,
+        available_bytes: u64,
+        retry_delay: Duration,
+    ) {
+        let (retry_time, expiry_time) = (now + retry_delay, now + SHORTAGE_TIMEOUT);
+        let shortage = SpaceShortage { required_bytes, available_bytes, retry_time, expiry_time };
+        if self.space_shortage.replace(shortage).is_none() {
+            tracing::warn!(shard = %self.shard, required_bytes, available_bytes, "no disk space for a snapshot");
+        }
+    }
+
     /// Returns the number of the chunk that is expected next, or `None` to end the transfer.
     fn write_snapshot_chunk(
         &mut self,
         environment: &Environment,
-        sender: Address,
         chunk: SnapshotChunk,
     ) -> Option<u64> {
         let SnapshotChunk { transfer, number, content, .. } = chunk;
-        if let ChunkContent::Header(header) = &content
-            && self.needs_snapshot(transfer, header)
-        {
-            environment.state.clear_shard(self.shard);
-            self.has_state = false;
-            self.incoming_snapshot = Some(IncomingSnapshot {
-                sender,
-                transfer,
-                header: header.clone(),
-                next_number: 1,
-                acknowledged_number: 1,
-                received_bytes: 0,
-                is_complete: false,
-            });
-        }
+        let (now, has_space) = (environment.now, self.get_usable_bytes(environment) > 0);
         let snapshot = self.incoming_snapshot.as_mut().filter(|next| next.transfer == transfer)?;
         match content {
+            // The chunk stays unacknowledged, so the leader repeats it.
+            ChunkContent::Rows(_) if number == snapshot.next_number && !has_space => {
+                let discard_time = *snapshot.discard_time.get_or_insert(now + MAX_PAUSE_DURATION);
+                if discard_time <= now {
+                    let required_bytes = snapshot.estimated_bytes;
+                    self.discard_incoming_snapshot(environment);
+                    self.record_space_shortage(now, required_bytes, 0, DISCARD_RETRY_DELAY);
+                    return None;
+                }
+            }
             ChunkContent::Rows(rows) if number == snapshot.next_number => {
                 environment.state.write_snapshot_chunk(self.shard, &rows);
                 snapshot.received_bytes += rows.len() as u64;
+                snapshot.reservation.release_bytes(rows.len() as u64);
+                snapshot.discard_time = None;
                 snapshot.next_number += 1;
             }
             // The end stays unacknowledged, so the leader repeats it until the flush is done.
@@ -121,6 +230,10 @@ impl Replica {
     }
 
     pub(super) fn advance_incoming_snapshot(&mut self, environment: &mut Environment) {
+        self.space_shortage.take_if(|shortage| shortage.expiry_time <= environment.now);
+        if let Some(shortage) = self.space_shortage {
+            self.schedule_step(shortage.expiry_time);
+        }
         self.acknowledge_written_chunks(environment);
         let Some(snapshot) = self.incoming_snapshot.take_if(|snapshot| snapshot.is_complete) else {
             return;

@@ -26,6 +26,8 @@ const BACKGROUND_RATE_DIVISOR: u64 = 4;
 /// A snapshot is urgent once the entries after it fill this fraction of `max_retained_bytes`.
 const URGENT_RETENTION_DIVISOR: u64 = 8;
 const READ_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// How long after a refusal the follower is offered another snapshot.
+pub(super) const OFFER_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct OutgoingSnapshot {
     transfer: TransferId,
@@ -147,12 +149,36 @@ impl Replica {
             return;
         };
         match next_number {
-            Some(next_number) => snapshot.handle_ack(environment.now, next_number),
+            Some(next_number) => {
+                snapshot.handle_ack(environment.now, next_number);
+                let follower = self.leadership.followers.entry(sender);
+                follower.and_modify(|follower| follower.snapshot_retry_time = None);
+            }
             None => {
                 self.close_outgoing_snapshot(sender);
                 self.wake_follower(environment, sender);
             }
         }
+    }
+
+    /// Until the next offer, the leader keeps no rows, log entries or permit for `sender`.
+    pub(super) fn handle_snapshot_refusal(
+        &mut self,
+        environment: &Environment,
+        sender: Address,
+        transfer: TransferId,
+    ) {
+        if let Some(follower) = self.leadership.followers.get_mut(&sender)
+            && follower.snapshot.take_if(|snapshot| snapshot.transfer == transfer).is_some()
+        {
+            follower.snapshot_index = 0;
+            follower.snapshot_retry_time = Some(environment.now + OFFER_INTERVAL);
+        }
+    }
+
+    pub fn has_refused_snapshot(&self, member: Address) -> bool {
+        let follower = self.leadership.followers.get(&member);
+        follower.is_some_and(|follower| follower.snapshot_retry_time.is_some())
     }
 
     fn get_outgoing_snapshot(&mut self, follower: Address) -> Option<&mut OutgoingSnapshot> {
@@ -161,7 +187,9 @@ impl Replica {
 
     /// Ends any transfer to `address`. Whatever its outcome, a probe finds out what is needed next.
     pub(super) fn close_outgoing_snapshot(&mut self, address: Address) {
-        self.leadership.followers.entry(address).and_modify(|follower| follower.snapshot = None);
+        self.leadership.followers.entry(address).and_modify(|follower| {
+            (follower.snapshot, follower.snapshot_retry_time) = (None, None);
+        });
         if self.get_progress(address).state == ProgressState::Snapshot {
             self.restart_probing(address, self.raft.raft_log.last_index());
         }
@@ -177,10 +205,19 @@ impl Replica {
         {
             return;
         }
-        tracing::info!(shard = %self.shard, follower = %address.node, index, "sending a snapshot");
+        match follower.snapshot_retry_time {
+            Some(retry_time) if environment.now < retry_time => {
+                return self.schedule_step(retry_time);
+            }
+            Some(_) => {}
+            None => {
+                tracing::info!(shard = %self.shard, follower = %address.node, index, "sending a snapshot");
+            }
+        }
         let term = self.raft.raft_log.term(index).expect("the applied index is in the log");
         let position = Position { term, index };
-        let header = StateDescriptor { position, membership: self.membership.clone() };
+        let state = StateDescriptor { position, membership: self.membership.clone() };
+        let estimated_bytes = environment.state.estimate_shard_bytes(self.shard);
         self.leadership.snapshot_count += 1;
         follower.snapshot_index = index;
         follower.snapshot = Some(OutgoingSnapshot {
@@ -188,7 +225,7 @@ impl Replica {
             reader: Some(environment.state.open_snapshot(self.shard)),
             read_time: environment.now,
             first_number: 0,
-            unacknowledged_chunks: [ChunkContent::Header(header)].into(),
+            unacknowledged_chunks: [ChunkContent::Header { state, estimated_bytes }].into(),
             next_number: 0,
             progress_time: environment.now,
             timeout_count: 0,
@@ -232,7 +269,7 @@ impl Replica {
                 let follower =
                     self.leadership.followers.get_mut(&receiver).expect("receiver is a follower");
                 match &chunk.content {
-                    ChunkContent::Header(_) => follower.snapshot_bytes = 0,
+                    ChunkContent::Header { .. } => follower.snapshot_bytes = 0,
                     ChunkContent::Rows(rows) => follower.snapshot_bytes += rows.len() as u64,
                     ChunkContent::End => {}
                 }

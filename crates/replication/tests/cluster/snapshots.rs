@@ -1,7 +1,8 @@
 //! Log truncation and snapshot transfer.
 
 use vatwork_replication::WaitReason;
-use vatwork_types::{DiskSpace, ShardId};
+use vatwork_storage::StateStore;
+use vatwork_types::{DiskSpace, NodeId, ShardId};
 
 use crate::harness::*;
 
@@ -216,5 +217,64 @@ fn proposals_wait_for_truncation_on_a_nearly_full_disk() {
         assert!(log_bytes < 3 * create_small_config().max_log_bytes / 2, "log_bytes={log_bytes}");
         cluster.get_committed_count() > 2000
     });
+    cluster.wait_until_converged();
+}
+
+/// A disk with a reserve of 256 MiB.
+fn set_free_mib(cluster: &mut Cluster, node: NodeId, free_mib: u64) {
+    cluster.get_replicator(node).set_disk_space(DiskSpace::new(free_mib << 20, 1 << 30));
+}
+
+fn is_waiting_for_space(cluster: &Cluster, node: NodeId) -> bool {
+    let reason = cluster.find_status(node, SHARD).and_then(|status| status.waiting_for);
+    matches!(reason, Some(WaitReason::DiskSpace { .. }))
+}
+
+#[test]
+fn snapshot_pauses_while_the_disk_is_briefly_full() {
+    let mut cluster = start_snapshot();
+    cluster.wait_until(|cluster| get_received_bytes(cluster) > Some(3000));
+    set_free_mib(&mut cluster, NODE_3, 100);
+    let received_bytes = get_received_bytes(&cluster);
+    cluster.run_for_ms(10_000);
+    assert_eq!(get_received_bytes(&cluster), received_bytes);
+    set_free_mib(&mut cluster, NODE_3, 1000);
+    cluster.wait_until(|cluster| {
+        assert!(get_received_bytes(cluster).is_none_or(|bytes| Some(bytes) >= received_bytes));
+        cluster.is_converged()
+    });
+}
+
+#[test]
+fn snapshot_is_deleted_if_the_disk_stays_full_and_is_repeated_later() {
+    let mut cluster = start_snapshot();
+    cluster.wait_until(|cluster| get_received_bytes(cluster) > Some(3000));
+    set_free_mib(&mut cluster, NODE_3, 100);
+    cluster.run_for_ms(40_000);
+    assert!(is_waiting_for_space(&cluster, NODE_3));
+    assert_eq!(cluster.get_node(NODE_3).disk.state.estimate_shard_bytes(SHARD), 0);
+    set_free_mib(&mut cluster, NODE_3, 1000);
+    cluster.run_for_ms(60_000);
+    cluster.wait_until_converged();
+}
+
+#[test]
+fn voter_catches_up_on_a_disk_at_its_reserve_but_a_learner_waits() {
+    let mut cluster = Cluster::start(4, 3);
+    cluster.crash_node(NODE_3);
+    cluster.commit_writes(3000);
+    cluster.start_node(NODE_3);
+    set_free_mib(&mut cluster, NODE_3, 256);
+    cluster.wait_until_converged();
+
+    set_free_mib(&mut cluster, NODE_4, 256);
+    cluster.set_target_nodes(SHARD, create_node_set(1..=4));
+    cluster.commit_writes(3000);
+    cluster.run_for_ms(10_000);
+    assert!(is_waiting_for_space(&cluster, NODE_4));
+    let leader = cluster.find_leader().unwrap();
+    assert!(cluster.get_status(leader).log_bytes <= create_small_config().max_log_bytes);
+    assert!(!cluster.get_replicator(leader).has_live_learner(SHARD));
+    set_free_mib(&mut cluster, NODE_4, 257);
     cluster.wait_until_converged();
 }

@@ -187,6 +187,10 @@ impl StateStore for CheckedState {
         self.inner.request_flush();
     }
 
+    fn estimate_shard_bytes(&self, shard: ShardId) -> u64 {
+        self.inner.estimate_shard_bytes(shard)
+    }
+
     fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader> {
         self.inner.open_snapshot(shard)
     }

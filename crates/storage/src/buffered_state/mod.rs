@@ -179,6 +179,10 @@ impl StateStore for BufferedState {
         self.submit_job(|store| store.request_flush());
     }
 
+    fn estimate_shard_bytes(&self, shard: ShardId) -> u64 {
+        self.store.estimate_shard_bytes(shard)
+    }
+
     fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader> {
         let job = self.submit_shard_job(shard, move |store| store.open_snapshot(shard));
         Box::new(DeferredSnapshot::Opening(job))

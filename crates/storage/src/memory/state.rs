@@ -116,6 +116,11 @@ impl StateStore for MemoryState {
         self.0.lock().is_flush_requested = true;
     }
 
+    fn estimate_shard_bytes(&self, shard: ShardId) -> u64 {
+        let rows = self.0.lock().get_rows(shard);
+        rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+
     fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader> {
         let rows = self.0.lock().get_rows(shard);
         Box::new(MemorySnapshot { store: self.0.clone(), rows, start: Bound::Unbounded })

@@ -69,7 +69,7 @@ impl TableDeletions {
 }
 
 /// In whole blocks, so the size of a small row is right only on average.
-fn measure_range(database: &DB, start: &[u8], end: &[u8]) -> u64 {
+pub(super) fn measure_range(database: &DB, start: &[u8], end: &[u8]) -> u64 {
     database.get_approximate_sizes(&[Range::new(start, end)])[0]
 }
 

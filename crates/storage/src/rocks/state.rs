@@ -33,7 +33,7 @@ use super::{
         try_scan_rows,
     },
     failure::{exit_on_corruption, is_damage, unwrap_or_exit},
-    garbage::Deletions,
+    garbage::{Deletions, measure_range},
     space::SpaceReclaimer,
     tombstones::{create_bounded_options, find_scan_end},
 };
@@ -288,6 +288,11 @@ impl StateStore for RocksState {
             // A full channel holds a request that has not started, which covers this one.
             let _ = requests.try_send(());
         }
+    }
+
+    fn estimate_shard_bytes(&self, shard: ShardId) -> u64 {
+        let keys = get_shard_keys(shard);
+        measure_range(&self.database, &keys.start, &keys.end)
     }
 
     fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader> {

@@ -19,7 +19,8 @@ use crate::{
 
 impl Host {
     /// Whether the node is in the map, and every replica placed on it is a voter that has caught up
-    /// and knows a leader, with its modules compiled and its work advancing.
+    /// and knows a leader, with its modules compiled and its work advancing. A learner that waits for
+    /// disk space does not count.
     pub fn is_ready(&self) -> bool {
         self.list_unready_reasons(&self.workers.get_summary()).is_empty()
     }
@@ -44,7 +45,10 @@ impl Host {
         for (&shard, placement) in &map.shards {
             if placement.replicas.contains(&node) {
                 let replica = summary.replicas.iter().find(|replica| replica.shard == shard);
-                let reason = self.describe_unready_replica(replica);
+                // After the loss of a node, every other one can have such a learner.
+                let is_waiting_learner = summary.shards_without_space.contains(&shard)
+                    && replica.is_some_and(|replica| replica.role == ReplicaRole::Learner);
+                let reason = self.describe_unready_replica(replica).filter(|_| !is_waiting_learner);
                 reasons.extend(reason.map(|reason| format!("shard={shard}: {reason}")));
             }
         }
