@@ -150,6 +150,7 @@ open bugs.
 - [Simulating whole clusters](design/simulation.md)
 - [Several sites](design/sites.md)
 - [Reading state, and skipping a poison event](design/skipping.md)
+- [The receiver admits a snapshot, and the planner learns from refusals](design/snapshot-admission.md)
 - [Lazy appends to the third replica](design/spare-voters.md)
 - [Where a spawn without a hint runs](design/spawn-placement.md)
 - [Spawn trees](design/spawn-trees.md)
@@ -377,6 +378,7 @@ open bugs.
 - [A default changed in a field that was omitted as empty](bugs/omitted-default-field-changes.md)
 - [`migrate` failed for one type under two wrappers](bugs/one-default-blocks-migrate.md)
 - [A one-way message that fails after a tail call leaves no dead letter](bugs/one-way-tail-call.md)
+- [One shard filled the disks of another](bugs/other-shard-fills-disks.md)
 - [An outage refuses a call with a new idempotency key](bugs/outage-refuses-keyed-call.md)
 - [One barrier for all outcomes in transit](bugs/outcome-barrier.md)
 - [A keyed call got the outcome of a later use of its key](bugs/outcome-of-reused-key.md)
@@ -461,6 +463,7 @@ open bugs.
 - [A saved call was refused because its node had been removed](bugs/removed-node-refuses-saved-call.md)
 - [A rename inside a defaulted struct changed an idle record](bugs/renamed-field-in-default.md)
 - [A reopened session expired while its client was connected](bugs/reopened-session-timeout.md)
+- [The repair of one lost node filled a second](bugs/repair-fills-disks.md)
 - [A session's repeat after a new deployment read as having no effect](bugs/repeat-after-deploy.md)
 - [A delayed repeat ran again after its key had expired](bugs/repeat-after-key-expiry.md)
 - [A repeat during a new deployment reads as having no effect](bugs/repeat-during-deploy.md)

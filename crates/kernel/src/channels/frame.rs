@@ -229,6 +229,7 @@ pub struct Signals {
     pub exceeded_quotas: BTreeMap<(HolderId, ShardId), Option<u64>>,
     /// The components for which the sender requests an element of `exceeded_quotas`.
     pub quota_queries: Vec<HolderId>,
+    pub disk_level: crate::quota::disk_limits::DiskLevel,
     /// The backlogs of the receiver's components that exceed their credit, or that were queried.
     pub queue_sizes: BTreeMap<(HolderId, Sink), QueueSize>,
     /// Requests elements of `queue_sizes`, each for messages of the given size.

@@ -327,6 +327,7 @@ impl Kernel {
         let has_deferred_segments = self.channels.deferred.get_segment_count(peer) > 0;
         let signals = Signals {
             has_deferred_segments,
+            disk_level: self.disk_limits.get_level(),
             load_percent,
             placement_report,
             ..link.take_signals()

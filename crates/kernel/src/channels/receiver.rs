@@ -28,6 +28,7 @@ impl Kernel {
             let retransmit_time = self.now.monotonic + self.config.retransmit_timeout;
             self.channels.get_link_mut(peer).record_deferral(retransmit_time);
         }
+        self.disk_limits.set_peer_level(self.now.monotonic, peer, frame.signals.disk_level);
         self.receive_load_report(peer, frame.signals.load_percent);
         self.receive_placement_report(peer, frame.signals.placement_report);
         for (module, exit_count) in frame.signals.early_exit_counts {

@@ -221,6 +221,8 @@ impl Kernel {
             Purpose::Start(_) => [self.get_start_quota(component); 2],
             _ => [self.get_storage_quota(component), self.config.storage_quota_bytes],
         };
+        let is_home_full = !matches!(delivery.purpose, Purpose::Start(_))
+            && self.lacks_space_for_events(component);
         let mut scope = self.open_scope(&mut delivery.transaction);
         let mut output_bytes = 0;
         let (result, fuel_used) = match execution.resume(&mut scope) {
@@ -234,6 +236,7 @@ impl Kernel {
                 (scope.stage_completion(&output, &delivery.purpose), fuel_used)
             }
         };
+        let quota_bytes = if is_home_full && scope.has_events() { 0 } else { quota_bytes };
         let mut check_quota =
             |bytes| scope.check_storage_quota(bytes, delivery.lane, &delivery.purpose);
         // `None` unless the delivery exceeds a quota.

@@ -151,10 +151,10 @@ impl Kernel {
         sheds_load: bool,
     ) -> Verdict {
         let (session, now) = (message.sender.holder, self.now.monotonic);
+        if self.lacks_space_for_message(message) {
+            return Verdict::Refuse(Refusal::from_cause(Cause::DiskSpace));
+        }
         let target = match message.target {
-            Identity::Object(_) | Identity::Promise(_) if self.is_disk_exhausted() => {
-                return Verdict::Refuse(Refusal::from_cause(Cause::DiskSpace));
-            }
             Identity::Object(object) => object.owner,
             Identity::Promise(promise) => {
                 // An unsettled promise may never drain, so its full queue is a definite error instead.

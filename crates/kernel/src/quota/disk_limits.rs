@@ -6,10 +6,12 @@
 //! a shortage of space changes no outcome, except as in [`Kernel::get_start_quota`]. The disks of a
 //! minority only slow growth, because the shard would survive their loss. See `journal/design/disk-limits.md`.
 
+mod peer_shards;
 mod quotas;
 
 use std::time::Duration;
 
+pub use peer_shards::DiskLevel;
 pub use quotas::DiskLimits;
 use vatwork_types::{DiskSpace, ShardId};
 
@@ -51,14 +53,18 @@ impl Kernel {
             .get_local_quota(component)
             .min(tree_share)
             .min(self.config.storage_quota_bytes);
-        let get_queued_bytes = || self.store.get_usage(component).get_queued_bytes();
-        let remote =
-            self.disk_limits.check_remote_quota(self.now.monotonic, component, get_queued_bytes);
-        let Some((remote_quota, queried_shard)) = remote else { return local_quota };
+        local_quota.min(self.find_remote_quota(component).unwrap_or(u64::MAX))
+    }
+
+    /// The quota in another shard that the rows of `holder` there exceed.
+    fn find_remote_quota(&mut self, holder: HolderId) -> Option<u64> {
+        let get_queued_bytes = || self.store.get_usage(holder).get_queued_bytes();
+        let (quota_bytes, queried_shard) =
+            self.disk_limits.check_remote_quota(self.now.monotonic, holder, get_queued_bytes)?;
         if let Some(shard) = queried_shard {
-            self.channels.get_signals_mut(shard).quota_queries.push(component);
+            self.channels.get_signals_mut(shard).quota_queries.push(holder);
         }
-        local_quota.min(remote_quota)
+        Some(quota_bytes)
     }
 
     /// Pauses `component`, whose discarded delivery stays at the head of its lane and runs again.
@@ -105,7 +111,10 @@ impl Kernel {
     }
 
     fn find_exceeded_quota(&mut self, sender: Sender) -> Option<u64> {
-        let quota_bytes = self.get_shard_quota();
+        let quota_bytes = match sender.holder.is_session() {
+            true => self.disk_limits.get_client_quota(),
+            false => self.get_shard_quota(),
+        };
         (*self.store.get(ChargeKey(sender))? > quota_bytes).then_some(quota_bytes)
     }
 
@@ -134,8 +143,9 @@ impl Kernel {
         let sender = self.get_sender(component);
         let host = self.get_sender_location(sender);
         if host == self.shard && shard != self.shard {
-            let quota_bytes =
-                quota_bytes.filter(|_| self.store.get_live_incarnation(component).is_some());
+            let quota_bytes = quota_bytes.filter(|_| {
+                component.is_session() || self.store.get_live_incarnation(component).is_some()
+            });
             self.disk_limits.set_remote_quota(self.now.monotonic, shard, component, quota_bytes);
         } else if host != self.shard && self.accepts_signals(sender) {
             self.signal_quota(host, sender, shard, quota_bytes);
@@ -164,7 +174,6 @@ impl Kernel {
 
     /// Whether clients' messages, which count toward no quota, are to be refused.
     pub(crate) fn is_disk_exhausted(&self) -> bool {
-        let space = self.disk_limits.get_median_space();
-        space.get_free_bytes() < space.get_reserve_bytes() / 2
+        self.disk_limits.get_level() == DiskLevel::Exhausted
     }
 }

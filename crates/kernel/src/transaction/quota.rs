@@ -62,6 +62,10 @@ impl Scope<'_> {
         ))
     }
 
+    pub fn has_events(&self) -> bool {
+        !self.transaction.changes.events.is_empty()
+    }
+
     /// The charge for every row that the commit writes. Reads nothing on the call path.
     fn count_added_bytes(&mut self) -> u64 {
         let (changes, sender) =

@@ -10,7 +10,7 @@ use vatwork_kernel::KernelConfig;
 use vatwork_types::{
     DiskSpace,
     request::{RequestError, Response},
-    session::{Capability, SessionOperation},
+    session::{Capability, Command, SessionOperation},
 };
 
 use crate::support::*;
@@ -339,4 +339,110 @@ fn assert_only_clients_can_upgrade(client: &mut Client, target: Spawned, module:
         client.call_method(target.admin, UPGRADE, create_upgrade(module, ()));
     assert_eq!(report.incarnation, incarnation + 1);
     terminate_component(client, target);
+}
+
+/// Sends a message that becomes a dead letter. Returns false if it is refused for lack of space.
+fn send_dead_letter(client: &mut Client, target: Slot) -> bool {
+    let (method, arguments) = ("absent".into(), to_value(create_payload()));
+    match client.run_command(Command::Send { target: target.0, method, arguments }) {
+        Response::Done => true,
+        Response::Refused(error @ RequestError::Overloaded { .. }) => {
+            assert!(format!("{error:?}").contains("DiskSpace"), "{error:?}");
+            client.next_sequence -= 1;
+            false
+        }
+        response => panic!("unexpected response={response:?}"),
+    }
+}
+
+fn assert_messages_resume_with_space(client: &mut Client, target: Slot) {
+    set_free_bytes(client, SMALL_SHARD, [10 * CAPACITY_BYTES; 3]);
+    client.run_for(Duration::from_secs(1));
+    // The first attempt asks the shard again.
+    send_dead_letter(client, target);
+    client.run_for(Duration::from_millis(100));
+    assert!(send_dead_letter(client, target));
+}
+
+#[test]
+fn dead_letters_of_a_session_in_another_shard_stop_at_its_client_quota() {
+    let mut client = Client::new(2);
+    let [target, neighbour] = [(); 2].map(|()| client.spawn_service(SMALL_SHARD).root);
+    while send_dead_letter(&mut client, target) {
+        let free_bytes = get_free_bytes(&mut client);
+        assert!(free_bytes > CAPACITY_BYTES * 2 / 3, "free_bytes={free_bytes}");
+        set_free_bytes(&mut client, SMALL_SHARD, [free_bytes; 3]);
+    }
+    assert_messages_resume_with_space(&mut client, target);
+    try_to_grow(&mut client, neighbour).unwrap();
+}
+
+#[test]
+fn messages_for_another_shard_are_refused_below_half_of_its_reserve() {
+    let mut client = Client::new(2);
+    let [local, target] = [1, SMALL_SHARD].map(|shard| client.spawn_service(shard));
+    set_free_bytes(&mut client, SMALL_SHARD, [0, 0, CAPACITY_BYTES]);
+    send_dead_letter(&mut client, target.root);
+    client.run_for(Duration::from_secs(3));
+    for _ in 0..3 {
+        assert!(!send_dead_letter(&mut client, target.root));
+        client.run_for(Duration::from_secs(2));
+    }
+    try_to_grow(&mut client, local.root).unwrap();
+    client.call_method::<()>(target.admin, RESUME, ());
+    assert_messages_resume_with_space(&mut client, target.root);
+}
+
+#[test]
+fn events_of_a_moved_component_wait_at_the_reserve_of_its_home() {
+    let mut client = Client::new(2);
+    let neighbour = client.spawn_service(1).root;
+    let producer = spawn_runaway(&mut client, SMALL_SHARD, neighbour, |_| Syscall::AppendEvent {
+        stream: "events".into(),
+        event: to_record(create_payload()),
+    });
+    client.move_component(producer.admin, 1).unwrap();
+    let free_bytes = run_until_growth_ends(&mut client);
+    assert!(free_bytes > RESERVE_BYTES * 3 / 4, "free_bytes={free_bytes}");
+    assert_waits_for_space(&mut client, producer.root);
+
+    let event_count = client.get_statistics(SMALL_SHARD).stream_event_count;
+    set_free_bytes(&mut client, SMALL_SHARD, [CAPACITY_BYTES; 3]);
+    client
+        .run_until(|cluster| cluster.get_statistics(SMALL_SHARD).stream_event_count > event_count);
+}
+
+/// Spawns a component of 5 MB.
+fn spawn_large_component(client: &mut Client, shard: u32) -> Spawned {
+    let module = register_storing_module(client, 100);
+    from_value(&client.try_spawn(shard, module, ()).unwrap())
+}
+
+#[test]
+fn move_is_refused_unless_it_fits_into_the_available_space_of_every_replica() {
+    let mut client = Client::new(2);
+    let admin = spawn_large_component(&mut client, 1).admin;
+    let [small_bytes, large_bytes] =
+        [4, 6].map(|available_mib| RESERVE_BYTES + (available_mib << 20));
+    for free_bytes in [[small_bytes; 3], [small_bytes, large_bytes, large_bytes]] {
+        set_free_bytes(&mut client, SMALL_SHARD, free_bytes);
+        let error = client.move_component(admin, SMALL_SHARD).unwrap_err();
+        assert!(error.to_string().contains("no room"), "{error}");
+    }
+    set_free_bytes(&mut client, SMALL_SHARD, [large_bytes; 3]);
+    client.move_component(admin, SMALL_SHARD).unwrap();
+}
+
+#[test]
+fn concurrent_moves_do_not_count_on_the_same_space() {
+    let mut client = Client::new(3);
+    let admins = [1, 3].map(|shard| spawn_large_component(&mut client, shard).admin);
+    set_free_bytes(&mut client, SMALL_SHARD, [RESERVE_BYTES + (6 << 20); 3]);
+    let request_ids = admins.map(|admin| client.submit_move(admin, SMALL_SHARD, 5000));
+    let results = request_ids.map(|request_id| client.wait_for_move(request_id));
+    let refused_index = results.iter().position(Result::is_err).expect("one move is refused");
+    assert!(results[1 - refused_index].is_ok(), "{results:?}");
+
+    // The reported space is unchanged, and the finished move reserves none of it.
+    client.move_component(admins[refused_index], SMALL_SHARD).unwrap();
 }

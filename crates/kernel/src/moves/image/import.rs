@@ -125,6 +125,8 @@ impl Kernel {
 
     fn end_import(&mut self, component: HolderId) {
         self.store.delete(ImageImportKey(component));
+        let id = self.get_component_id(component);
+        self.moves.images.reservations.remove(&id);
         // An earlier stay of the component can have left ranges in which it now has elements.
         self.store.empty_ranges = Default::default();
         self.update_tree_storage(component);

@@ -63,6 +63,8 @@ pub struct Images {
     /// By scope.
     key_copies: FxHashMap<ComponentId, offer::KeyCopy>,
     partial_modules: FxHashMap<ModuleHash, offer::PartialModule>,
+    /// The images that this shard has accepted, and not imported yet.
+    reservations: BTreeMap<ComponentId, offer::ImageReservation>,
 }
 
 impl Kernel {

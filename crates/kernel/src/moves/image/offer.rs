@@ -25,8 +25,8 @@ use crate::{
     storage::{
         encode,
         schema::{
-            HistoryKey, ImageExportKey, LayoutsKey, ManifestKey, ModuleChunkKey, StampsKey,
-            TreeMemberKey,
+            ArrivalKey, HistoryKey, ImageExportKey, LayoutsKey, ManifestKey, ModuleChunkKey,
+            StampsKey, TreeMemberKey,
         },
     },
     trees::Ancestry,
@@ -36,6 +36,8 @@ use crate::{
 const ROUND_KEY_PAGE_COUNT: usize = 4;
 /// The chunks of a module whose copy was abandoned are dropped after this long.
 const PARTIAL_MODULE_TIMEOUT: Duration = Duration::from_secs(60);
+/// By then the source of an accepted offer has either begun its export or aborted.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ImageOffer {
@@ -78,6 +80,13 @@ pub(super) struct KeyCopy {
     destination: ShardId,
     last_hash: Option<KeyHash>,
     is_complete: bool,
+}
+
+/// Disk space that no measurement shows as used yet.
+pub(super) struct ImageReservation {
+    byte_count: u64,
+    /// It does not apply once the image has begun to arrive.
+    expiry_time: MonotonicTime,
 }
 
 pub(super) struct PartialModule {
@@ -228,7 +237,7 @@ impl Kernel {
         component: ComponentId,
         offer: &ImageOffer,
     ) -> Poll<Result<ImageRequest, String>> {
-        self.check_image_limits(offer)?;
+        self.check_image_limits(component, offer)?;
         // The component has left this shard, whose copy of its keys is still being deleted.
         if self.store.get(ImageExportKey(self.get_holder_id(component))).is_some() {
             return Poll::Pending;
@@ -269,14 +278,37 @@ impl Kernel {
             missing_chunks,
             needs_keys: offer.has_uncopied_keys,
         };
+        if request.is_complete() {
+            let (byte_count, expiry_time) = (offer.size.byte_count, now + RESERVATION_TIMEOUT);
+            let reservation = ImageReservation { byte_count, expiry_time };
+            self.moves.images.reservations.insert(component, reservation);
+        }
         if is_compiling && request.is_complete() { Poll::Pending } else { Poll::Ready(Ok(request)) }
     }
 
-    fn check_image_limits(&mut self, offer: &ImageOffer) -> Result<(), String> {
-        let (byte_count, quota_bytes) = (offer.size.byte_count, self.get_majority_disk_quota());
-        if byte_count > quota_bytes || self.is_disk_exhausted() {
+    /// The space that the accepted images of components other than `component` leave.
+    fn get_unreserved_bytes(&mut self, component: ComponentId) -> u64 {
+        let (reservations, now) = (&mut self.moves.images.reservations, self.now.monotonic);
+        reservations.retain(|&id, reservation| {
+            id != component
+                && (now < reservation.expiry_time || self.store.get(ArrivalKey(id)).is_some())
+        });
+        let reserved_bytes = reservations.values().map(|reservation| reservation.byte_count).sum();
+        self.disk_limits.get_arrival_limit().saturating_sub(reserved_bytes)
+    }
+
+    /// Each round of keys follows an offer, so their copy ends once they have taken the space.
+    fn check_image_limits(
+        &mut self,
+        component: ComponentId,
+        offer: &ImageOffer,
+    ) -> Result<(), String> {
+        let (byte_count, available_bytes) =
+            (offer.size.byte_count, self.get_unreserved_bytes(component));
+        if byte_count > available_bytes || self.is_disk_exhausted() {
             return Err(format!(
-                "the disks of shard={} have no room for byte_count={byte_count}",
+                "the disks of shard={} have no room for byte_count={byte_count} \
+                 (available_bytes={available_bytes})",
                 self.shard
             ));
         }

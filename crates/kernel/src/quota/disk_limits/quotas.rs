@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use vatwork_types::{ComponentId, DiskSpace, MonotonicTime, ShardId};
 
-use super::RETRY_INTERVAL;
+use super::{DiskLevel, RETRY_INTERVAL};
 use crate::identity::HolderId;
 
 /// A single component can thus fill two thirds of the available space.
@@ -33,9 +33,11 @@ pub struct DiskLimits {
     fullest: DiskSpace,
     /// The fullest disk that a quorum needs.
     median: DiskSpace,
-    /// For each component whose queued rows in another shard exceed the quota there. That shard
+    /// For each component or session whose queued rows in another shard exceed the quota there. That shard
     /// repeats its quota whenever they grow, so a new leader soon learns it again.
     remote_quotas: FxHashMap<HolderId, RemoteQuota>,
+    /// The shards that are short of space, each with the time after which the next use of its level asks it again.
+    peer_levels: FxHashMap<ShardId, (DiskLevel, MonotonicTime)>,
     /// The quotas of the components that have waited for the disks of a minority.
     granted_quotas: FxHashMap<HolderId, u64>,
     next_spawn_time: MonotonicTime,
@@ -56,6 +58,41 @@ impl DiskLimits {
     /// The fullest disk that a quorum needs.
     pub(super) fn get_median_space(&self) -> DiskSpace {
         self.median
+    }
+
+    pub(crate) fn get_level(&self) -> DiskLevel {
+        match self.median {
+            space if space.get_available_bytes() > 0 => DiskLevel::Sufficient,
+            space if space.get_free_bytes() < space.get_reserve_bytes() / 2 => DiskLevel::Exhausted,
+            _ => DiskLevel::BelowReserve,
+        }
+    }
+
+    pub(crate) fn set_peer_level(&mut self, now: MonotonicTime, shard: ShardId, level: DiskLevel) {
+        match level {
+            DiskLevel::Sufficient => self.peer_levels.remove(&shard),
+            _ => self.peer_levels.insert(shard, (level, now + QUERY_INTERVAL)),
+        };
+    }
+
+    /// Returns the last known level of `shard`, and whether that shard is due to be asked again.
+    pub(super) fn check_peer_level(
+        &mut self,
+        now: MonotonicTime,
+        shard: ShardId,
+    ) -> (DiskLevel, bool) {
+        let Some(&(level, query_time)) = self.peer_levels.get(&shard) else {
+            return (DiskLevel::Sufficient, false);
+        };
+        if query_time <= now {
+            self.set_peer_level(now, shard, level);
+        }
+        (level, query_time <= now)
+    }
+
+    /// What arriving components can store. A quota allows more, since each step of a growth lowers it.
+    pub(crate) fn get_arrival_limit(&self) -> u64 {
+        self.get_shard_quota() / QUOTA_PER_AVAILABLE_BYTE
     }
 
     /// No client can fill a replica's disk. One that another program has filled still leaves small clients their quota.
