@@ -44,6 +44,12 @@ impl HolderId {
     pub fn is_session(self) -> bool {
         matches!(self.kind, HolderKind::Session)
     }
+
+    /// The epoch of this shard that created the holder. `None` for a foreign component: the epochs of two shards have
+    /// no relation, and are often equal.
+    pub fn get_local_epoch(self) -> Option<u64> {
+        (!matches!(self.kind, HolderKind::Foreign(_))).then_some(self.epoch)
+    }
 }
 
 /// A component or session of any shard. Messages are ordered per sender.

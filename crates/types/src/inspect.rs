@@ -149,6 +149,7 @@ pub enum Query {
         component: ComponentId,
         after: Option<crate::keys::KeyHash>,
     },
+    PendingArrivals,
 }
 
 impl Query {
@@ -181,6 +182,7 @@ impl Query {
             | Self::TransientHolders { .. }
             | Self::Upgrades
             | Self::LostKeys { .. }
+            | Self::PendingArrivals
             | Self::Trace { .. }
             | Self::Sessions { .. }
             | Self::KeyStatus { .. }
@@ -251,6 +253,25 @@ pub enum Report {
     Shadows(Vec<Lookup<Vec<crate::rollout::ShadowFinding>>>),
     /// `None` from the home of a component that is not lost.
     LostKeys(Option<crate::keys::KeyPage>),
+    PendingArrivals(PendingArrivals),
+}
+
+/// The components that are on their way to a shard, and that no list of it has yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingArrivals {
+    /// Whether the shard knows that it is draining, and so accepts no further move.
+    pub is_draining: bool,
+    /// The shards whose moves it has accepted.
+    pub source_shards: BTreeSet<ShardId>,
+    /// The spawns whose first `start` has yet to end.
+    pub spawn_count: u64,
+}
+
+impl PendingArrivals {
+    /// Whether the shard is draining, and expects no component.
+    pub fn is_final(&self) -> bool {
+        self.is_draining && self.source_shards.is_empty() && self.spawn_count == 0
+    }
 }
 
 pub const MAX_TARGET_QUERY_LENGTH: usize = 128;

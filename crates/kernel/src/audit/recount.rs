@@ -84,6 +84,9 @@ impl<'a, 'm> ShardAuditor<'a, 'm> {
         self.visit_table(|auditor, key: SubscriberKey, row| auditor.count_subscriber(key.0, row));
         self.visit_table(|auditor, _: PipelinedKey, message| auditor.count_message(&message));
         self.visit_table(|auditor, _: HeldMessageKey, message| auditor.count_message(&message));
+        self.visit_table(|auditor, _: ImageOutcomeKey, promise| {
+            auditor.add_root(Identity::Promise(promise))
+        });
         self.visit_table(Self::count_watcher);
         self.visit_table(Self::count_result);
         self.visit_table(|auditor, _: EventKey, event| auditor.count_event(event));

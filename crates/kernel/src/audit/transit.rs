@@ -36,6 +36,7 @@ impl Item {
                 Some((Sender::new(destination, *holder), *delta_bytes))
             }
             Self::ChargeFence(session) => Some((Sender::new(source, *session), -1)),
+            Self::ImageChargeFence(session) => Some((*session, -1)),
             Self::Image(page) if let [Row::Header(header)] = &page.rows[..] => {
                 Some((Sender::from_component(page.component), header.usage.queued_bytes))
             }

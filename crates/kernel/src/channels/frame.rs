@@ -106,6 +106,8 @@ pub enum Item {
     RecordQuery(Box<crate::ordering::record_queries::RecordQuery>),
     RecordAnswer(Box<crate::ordering::record_queries::RecordAnswer>),
     Keys(Box<crate::keys::KeySignal>),
+    /// Like `ChargeFence`, for a session of any shard. It follows an `Image` with rows that the session is charged for.
+    ImageChargeFence(crate::identity::Sender),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

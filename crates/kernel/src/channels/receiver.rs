@@ -172,7 +172,7 @@ impl Kernel {
             Item::RejectionReceipt(..) => {}
             Item::Settle(promise, outcome) => {
                 let decider = Sender::new(peer, *decider);
-                self.run_for_decider(decider, |kernel| kernel.settle_promise(promise, outcome));
+                self.run_for_decider(decider, |kernel| kernel.receive_outcome(promise, outcome));
             }
             Item::Origin(promise, origin) => self.set_origin(promise, origin),
             Item::Rejections(page) => self.queue_rejections(peer, *page),
@@ -197,6 +197,7 @@ impl Kernel {
             | Item::SenderAnswer(..) => self.receive_ordering_item(peer, item),
             Item::Move(component, signal) => self.receive_move_signal(peer, component, *signal),
             Item::ChargeFence(session) => self.send_item(peer, Item::Charge(session, -1)),
+            Item::ImageChargeFence(session) => self.report_charge(session, -1),
             Item::Charge(holder, delta_bytes) => {
                 self.report_charge(self.get_sender(holder), delta_bytes)
             }

@@ -15,7 +15,7 @@ use crate::{
     Kernel,
     channels::frame::Item,
     delivery::routing::create_failure,
-    identity::{HolderId, Identity, Message, ObjectId, PromiseId, iter_outcome_slots},
+    identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender, iter_outcome_slots},
     names::{get_root_name, has_ended, is_root},
     quota::get_reported_bytes,
     references::is_counted,
@@ -95,7 +95,7 @@ impl Kernel {
                 })
             }
             Item::Charge(component, delta_bytes) => self.validate_charge(*component, *delta_bytes),
-            Item::ChargeFence(holder) => {
+            Item::ChargeFence(holder) | Item::ImageChargeFence(Sender { holder, .. }) => {
                 require_condition(holder.is_session(), || format!("{holder:?} is not a session"))
             }
             Item::Tree(component, change) => self.validate_tree_change(peer, *component, *change),

@@ -77,8 +77,8 @@ impl Kernel {
             return None;
         }
         self.statistics.delayed_rejection_count += 1;
-        // The permit of a call from an earlier epoch may have been lost with its leader.
-        if promise.epoch != self.names.get_epoch() {
+        // The permit of a call from an earlier epoch or another shard may have been lost with its leader, or by a move.
+        if promise.shard != self.shard || promise.epoch != self.names.get_epoch() {
             return Some(delay);
         }
         let callee = self.store.get_promise(promise).callee;

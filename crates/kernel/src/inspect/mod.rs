@@ -95,6 +95,7 @@ impl Kernel {
                     || self.require_component(component).is_ok()
                     || self.is_lost_component(component),
             ),
+            Query::PendingArrivals => Report::PendingArrivals(self.describe_pending_arrivals()),
             Query::Upgrades => Report::Upgrades(self.list_upgrades()),
             Query::Trace { trace, cursor } => Report::Trace(self.search_trace(trace, cursor)),
             Query::Components { after, limit } => {

@@ -105,6 +105,13 @@ impl Kernel {
         placer.draining_shards.clone_from(&settings.draining_shards);
         placer.shared_shards.retain(|shard| !settings.draining_shards.contains(shard));
         self.set_automatic_placement(settings.is_automatic());
+        if self.is_draining() {
+            self.schedule_withdrawals();
+        }
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.lifecycle.placer.is_draining(self.shard)
     }
 
     /// Sets the shards that have no majority according to the cluster map, so that no spawn has to discover that.

@@ -1,4 +1,5 @@
-//! The destination of a move. It keeps nothing of an offer before the `Departure`, and can refuse nothing after it.
+//! The destination of a move. It only [lists](super::accepted_offers) an offer before the `Departure`, and can refuse
+//! nothing after it.
 
 use std::{collections::BTreeSet, task::Poll};
 
@@ -13,7 +14,7 @@ use crate::{
     Kernel,
     storage::{
         routes::{Route, RouteState},
-        schema::ArrivalKey,
+        schema::{AcceptedOfferKey, ArrivalKey},
     },
 };
 
@@ -45,6 +46,7 @@ impl Kernel {
         // As the source's child, this shard would keep every former host in the tree.
         if matches!(&answer, Ok(Some(request)) if request.is_complete()) {
             self.request_introduction(component);
+            *self.store.get_slot(AcceptedOfferKey(source, component)) = Some(());
         }
         self.send_move_signal(source, component, MoveSignal::OfferAnswer(id, answer));
     }
@@ -54,6 +56,7 @@ impl Kernel {
             Route { version: arrival.version, host: arrival.source, state: RouteState::InTransfer };
         self.store.set_route(component, route);
         self.moves.stopped.insert(self.get_holder_id(component));
+        self.store.remove(AcceptedOfferKey(arrival.source, component));
         *self.store.get_slot(ArrivalKey(component)) = Some(arrival);
     }
 

@@ -53,7 +53,7 @@ enum Phase {
 
 pub(super) struct Departure {
     id: AttemptId,
-    destination: ShardId,
+    pub(super) destination: ShardId,
     max_pause: Duration,
     requester: Requester,
     phase: Phase,
@@ -469,6 +469,7 @@ impl Kernel {
     ) {
         let id = self.get_component_id(component);
         tracing::info!(shard = %self.shard, component = %id, cause, "aborted a move");
+        self.send_move_signal(departure.destination, id, MoveSignal::Cancellation);
         match departure.phase {
             Phase::Offer | Phase::Preparation => {}
             Phase::Stop => self.begin_release(id),

@@ -12,10 +12,12 @@
 //! | `requests` | `Admin.move`. |
 //! | `departures` | The source: offers the component, stops it, and exports it or aborts. |
 //! | `arrivals` | The destination: answers the offer, and resumes the component. |
+//! | `accepted_offers` | Ends the moves to a shard that has begun to drain. |
 //! | `routes` | Spreads a hold and its release through the tree. |
 //! | `held_messages` | The messages that wait for a release. |
 //! | `exits` | Tells the home of a termination elsewhere. |
 //! | `losses` | Tells the home that the component was lost with another shard. |
+//! | `missing_outcomes` | Repairs the proxies that format version 4 has moved. |
 //! | [`image`] | Transfers the rows. |
 //! | [`policy`] | What an automatic move carries. |
 //!
@@ -31,12 +33,14 @@
 //!
 //! A flush or an exit can wait for a hold. A hold waits only for channels, so the two cannot deadlock.
 
+mod accepted_offers;
 mod arrivals;
 mod departures;
 mod exits;
 mod held_messages;
 pub mod image;
 mod losses;
+mod missing_outcomes;
 pub mod policy;
 mod requests;
 mod routes;
@@ -60,7 +64,11 @@ use crate::{
     channels::frame::Item,
     identity::HolderId,
     scheduler::{Task, TaskKind, TaskState, WorkClass},
-    storage::{routes::RouteState, schema::ComponentKey},
+    storage::{
+        KeyRange,
+        routes::RouteState,
+        schema::{AcceptedOfferKey, ComponentKey},
+    },
 };
 
 const MOVE_TASK: Task = Task::for_shard(TaskKind::Moves, WorkClass::Foreground);
@@ -97,6 +105,10 @@ pub enum MoveSignal {
     Loss,
     /// From the replacement of a source: the rest of the image is lost.
     SourceLost,
+    /// From a draining destination: the source is to abort the move, if it still can.
+    Withdrawal,
+    /// To a destination: no earlier offer will lead to a `Departure`.
+    Cancellation,
 }
 
 /// All of this is volatile. A new leader aborts the moves that it can, and reads the held messages again.
@@ -107,8 +119,12 @@ pub struct Moves {
     /// The components that an earlier leader has stopped.
     interrupted: Vec<ComponentId>,
 
+    /// This shard is draining, and has yet to withdraw its acceptances.
+    needs_withdrawals: bool,
     pub held_queues: HeldQueues,
     images: image::Images,
+    /// The unread rows of that table.
+    missing_outcomes: KeyRange,
     /// The components that begin no delivery.
     stopped: FxHashSet<HolderId>,
     /// When this leader last finished an export.
@@ -125,6 +141,7 @@ impl Kernel {
     pub(crate) fn load_moves(&mut self) {
         self.load_held_messages();
         self.load_images();
+        self.load_missing_outcomes();
         for (component, route) in self.store.routes.iter() {
             if matches!(route.state, RouteState::Stopped | RouteState::InTransfer)
                 || (route.host == self.shard && self.moves.held_queues.has_queue(component))
@@ -147,8 +164,9 @@ impl Kernel {
 
     pub(crate) fn run_move_step(&mut self) -> TaskState {
         self.abort_interrupted_moves();
+        self.send_withdrawals();
         let review_time = self.advance_departures();
-        match self.release_held_messages() {
+        match self.request_missing_outcomes() | self.release_held_messages() {
             true => TaskState::Ready,
             false => TaskState::from_deadline(review_time),
         }
@@ -180,6 +198,8 @@ impl Kernel {
             MoveSignal::Handover if self.is_lost_image(peer, component) => {
                 self.end_lost_image(component)
             }
+            MoveSignal::Withdrawal => self.receive_withdrawal(peer, component),
+            MoveSignal::Cancellation => _ = self.store.remove(AcceptedOfferKey(peer, component)),
             MoveSignal::Loss => self.receive_loss(component),
             MoveSignal::SourceLost => self.cancel_arrival(peer, component),
             MoveSignal::Handover => self.finish_arrival(component),
@@ -198,7 +218,11 @@ impl Kernel {
         let route = self.store.routes.get_route(component);
         let is_host = route.host == self.shard;
         let is_valid = match *signal {
-            MoveSignal::Offer(..) | MoveSignal::OfferAnswer(..) | MoveSignal::Held(_) => true,
+            MoveSignal::Offer(..)
+            | MoveSignal::OfferAnswer(..)
+            | MoveSignal::Held(_)
+            | MoveSignal::Withdrawal
+            | MoveSignal::Cancellation => true,
             MoveSignal::Hold { version, source: host } | MoveSignal::Release { version, host } => {
                 self.is_plausible_route(component, version, host)
             }

@@ -90,7 +90,8 @@ impl Kernel {
     /// resumes then.
     pub(crate) fn flush_exit(&mut self, component: HolderId) -> bool {
         let switch = self.store.get(OrderingSwitchKey(()));
-        switch.is_none_or(|switch| switch.has_all_dependencies || !switch.is_older(component.epoch))
+        let has_all_dependencies = switch.is_none_or(|switch| switch.has_all_dependencies);
+        (has_all_dependencies || !self.is_spawned_before_ordering(component))
             && self.flush_dependencies(component)
     }
 
@@ -104,9 +105,14 @@ impl Kernel {
         }
     }
 
+    /// False for a foreign `component`, whose image has brought its dependencies and its row in `deciders`.
+    fn is_spawned_before_ordering(&mut self, component: HolderId) -> bool {
+        component.get_local_epoch().is_some_and(|epoch| self.predates_ordering(epoch))
+    }
+
     /// Stores what only this shard can derive from the epoch of `component`.
     pub(crate) fn fix_proof_kind(&mut self, component: HolderId) {
-        if self.predates_ordering(component.epoch) {
+        if self.is_spawned_before_ordering(component) {
             *self.store.get_slot(DeciderKey(component)) = Some(());
         }
     }
@@ -118,7 +124,7 @@ impl Kernel {
             Some(exit) => exit.is_private,
             None => {
                 self.store.get(DeciderKey(component)).is_none()
-                    && !self.predates_ordering(component.epoch)
+                    && !self.is_spawned_before_ordering(component)
             }
         };
         if is_private { Identity::PrivateProof(id) } else { Identity::Proof(id) }

@@ -152,7 +152,7 @@ pub struct Flushes {
     requested: FxHashMap<(HolderId, FlushKind), FlushTicket>,
     /// For each terminated component without a proof.
     exit_tickets: FxHashMap<HolderId, FlushTicket>,
-    /// The components of this epoch that have ever had a dependency. The others exit without a scan.
+    /// The components that this leader has spawned, and that have ever had a dependency. Its others exit without a scan.
     dependent_components: FxHashSet<HolderId>,
     /// The promises that a message of a terminated component has moved on to, until the move has ended.
     next_dependencies: Vec<PromiseId>,
@@ -197,6 +197,11 @@ impl Kernel {
         ticket.0.end.update(|end| end.or(Some(FlushEnd { number_end })));
     }
 
+    /// Whether `dependent_components` covers `component`.
+    fn is_spawned_by_leader(&self, component: HolderId) -> bool {
+        component.get_local_epoch() == Some(self.names.get_epoch())
+    }
+
     fn may_have_moved(&self, component: HolderId) -> bool {
         self.store.routes.find_route(self.get_component_id(component)).is_some()
     }
@@ -211,7 +216,7 @@ impl Kernel {
     }
 
     pub(crate) fn may_have_dependencies(&self, component: HolderId) -> bool {
-        component.epoch != self.names.get_epoch()
+        !self.is_spawned_by_leader(component)
             || self.ordering.flushes.dependent_components.contains(&component)
     }
 
@@ -262,7 +267,7 @@ impl Kernel {
 
     /// `component` has arrived from another shard, perhaps with dependencies.
     pub(super) fn record_imported_dependencies(&mut self, component: HolderId) {
-        if component.epoch == self.names.get_epoch() {
+        if self.is_spawned_by_leader(component) {
             self.ordering.flushes.dependent_components.insert(component);
         }
     }
@@ -603,10 +608,10 @@ impl Kernel {
 
     /// A message or a follower of `component` has begun to wait for `promise`.
     pub(super) fn record_next_dependency(&mut self, component: HolderId, promise: PromiseId) {
-        let flushes = &mut self.ordering.flushes;
-        if component.epoch == self.names.get_epoch() {
-            flushes.dependent_components.insert(component);
+        if self.is_spawned_by_leader(component) {
+            self.ordering.flushes.dependent_components.insert(component);
         }
+        let flushes = &mut self.ordering.flushes;
         if flushes.running.contains_key(&(component, FlushKind::Dependencies)) {
             flushes.next_dependencies.push(promise);
         }

@@ -3,6 +3,9 @@
 //! A promise's record is in its creator's shard. Another shard that holds the promise has a proxy,
 //! which subscribes once, when something there first waits for it. A settled promise forwards the
 //! messages that were sent to it before it notifies any subscriber.
+//!
+//! A proxy can settle before its subscription is answered: a resolver is used in its shard, or an
+//! [image](crate::moves::image) brings the outcome. It then keeps the record alive until that answer.
 
 pub mod chains;
 pub mod cycles;
@@ -114,10 +117,43 @@ impl Kernel {
     /// Uses up `resolver`. Takes over the counts of `outcome`.
     pub(crate) fn resolve_promise(&mut self, resolver: Resolver, outcome: Outcome<Identity>) {
         let outcome = outcome.map_err(|rejection| self.qualify_rejection(resolver, rejection));
+        // The record may have another rejection already, with which it has broken a cycle.
+        let is_final = outcome.is_ok();
+        self.deliver_outcome(resolver, outcome, is_final);
+    }
+
+    /// Like [`Self::resolve_promise`], for a `resolver` that a delivery has held, and that is therefore in no cycle.
+    pub(crate) fn resolve_held_promise(&mut self, resolver: Resolver, outcome: Outcome<Identity>) {
+        let outcome = outcome.map_err(|rejection| self.qualify_rejection(resolver, rejection));
+        self.deliver_outcome(resolver, outcome, true);
+    }
+
+    /// Takes `outcome` and its counts to the record. If it `is_final`, the record can get no other one, so it settles
+    /// this shard's proxy too. The messages in that proxy then precede whatever their senders send next.
+    fn deliver_outcome(&mut self, resolver: Resolver, outcome: Outcome<Identity>, is_final: bool) {
         let promise = resolver.promise;
-        match promise.shard == self.shard {
-            true => self.settle_promise(promise, outcome),
-            false => self.send_result(resolver, outcome),
+        if promise.shard == self.shard {
+            return self.settle_promise(promise, outcome);
+        }
+        // Nothing can be sent to a private promise or to an unnamed one, so most results need no read.
+        let may_have_messages = resolver.may_have_followers() && !resolver.is_private;
+        if !(is_final && may_have_messages && self.store.get(PromiseKey(promise)).is_some()) {
+            return self.send_result(resolver, outcome);
+        }
+        self.retain_identities(iter_outcome_slots(&outcome));
+        self.store.count_copy(get_copy_bytes(&outcome));
+        self.send_result(resolver, outcome.clone());
+        self.settle_promise(promise, outcome);
+    }
+
+    /// Handles an outcome from another shard. For a proxy, that is the answer to its subscription.
+    pub(crate) fn receive_outcome(&mut self, promise: PromiseId, outcome: Outcome<Identity>) {
+        self.settle_promise(promise, outcome);
+        if promise.shard != self.shard
+            && let Some(proxy) = self.store.get_mut(PromiseKey(promise))
+            && std::mem::take(&mut proxy.is_subscribed)
+        {
+            self.adjust_promise(promise, -1);
         }
     }
 
@@ -132,7 +168,6 @@ impl Kernel {
         (row.outcome, row.wait_state) = (Some(outcome), None);
         row.record_decider(decider);
         let (charge, contains_promise) = (row.get_charge(self.shard), row.contains_promise());
-        let was_subscribed = std::mem::take(&mut row.is_subscribed);
         // A subscriber that settles another promise goes through the queue, not the stack. So does a
         // response with a large body, of which one frame could cause hundreds.
         let has_large_response = matches!(row.first_subscriber, Some(Subscriber::Command(..)))
@@ -143,6 +178,7 @@ impl Kernel {
             && !has_large_response
             && !row.first_subscriber.as_ref().is_some_and(Subscriber::is_follower)
             && !self.is_final_attempt(promise);
+        self.exclude_from_images(promise);
         if let Some(charge) = charge {
             self.add_charge(charge);
         }
@@ -153,9 +189,6 @@ impl Kernel {
             self.queue_settlement(promise);
         } else if let Some(subscriber) = self.pop_subscriber(promise, 1) {
             self.notify_subscriber(promise, subscriber);
-        }
-        if was_subscribed {
-            self.adjust_promise(promise, -1);
         }
     }
 
@@ -210,12 +243,19 @@ impl Kernel {
 
     /// Ensures that the newest dependent of `promise` is served once that is settled.
     fn request_outcome(&mut self, promise: PromiseId, may_settle_promises: bool) {
-        let is_proxy = promise.shard != self.shard;
-        let row = self.get_promise_mut(promise);
-        if row.outcome.is_some() {
-            return self.queue_late_dependent(promise, may_settle_promises);
+        match self.store.get_promise(promise).outcome.is_some() {
+            true => self.queue_late_dependent(promise, may_settle_promises),
+            false => self.subscribe_proxy(promise),
         }
-        if is_proxy && !std::mem::replace(&mut row.is_subscribed, true) {
+    }
+
+    /// Does nothing unless this shard has an unsettled proxy of `promise` without a subscription.
+    pub(crate) fn subscribe_proxy(&mut self, promise: PromiseId) {
+        if promise.shard != self.shard
+            && let Some(row) = self.store.get_mut(PromiseKey(promise))
+            && row.outcome.is_none()
+            && !std::mem::replace(&mut row.is_subscribed, true)
+        {
             row.reference_count += 1;
             self.send_item(promise.shard, Item::Subscribe(promise));
         }

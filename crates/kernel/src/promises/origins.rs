@@ -129,11 +129,12 @@ impl Kernel {
         }
     }
 
+    /// Sets the origin in the record of `promise`, and in this shard's proxy, which can get the outcome first.
     pub(super) fn send_origin(&mut self, promise: PromiseId, origin: Origin) {
-        match promise.shard == self.shard {
-            true => self.set_origin(promise, origin),
-            false => self.send_item(promise.shard, Item::Origin(promise, origin)),
+        if promise.shard != self.shard {
+            self.send_item(promise.shard, Item::Origin(promise, origin.clone()));
         }
+        self.set_origin(promise, origin);
     }
 
     /// `follower` is about to get the outcome of `promise`. `component` has made it follow, and is `None` if unknown.

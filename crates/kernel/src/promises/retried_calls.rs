@@ -173,7 +173,9 @@ impl Kernel {
             true => self.settle_promise(promise, outcome),
             // The component has moved away from the record, so its exit waits for this result.
             false => self.run_for_decider(self.get_sender(component), |kernel| {
-                kernel.send_result(resolver, outcome)
+                // The record may have another rejection already, with which it has broken a cycle.
+                let is_final = outcome.is_ok();
+                kernel.deliver_outcome(resolver, outcome, is_final)
             }),
         }
     }

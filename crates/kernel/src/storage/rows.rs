@@ -221,7 +221,7 @@ pub struct Promise {
     /// The shard that keeps a count on this proxy's behalf.
     pub parent: Option<ShardId>,
     pub outcome: Option<Outcome<Identity>>,
-    /// This proxy awaits the outcome from the promise's shard.
+    /// This proxy awaits the outcome from the promise's shard, even if it has got that in another way.
     pub is_subscribed: bool,
     /// The promise is in the settlement queue.
     pub is_queued: bool,

@@ -396,10 +396,16 @@ define_tables! {
     71 Lazy Stays Deleted held_messages: HeldMessageKey(component: ComponentId, index: u64) => Box<Message>;
     /// The components whose images have begun to arrive.
     72 Lazy Stays Deleted arrivals: ArrivalKey(component: ComponentId) => crate::moves::Arrival;
+    /// The moves to this shard that it has accepted, and that have neither passed their commit points nor been cancelled.
+    87 Lazy Stays Deleted accepted_offers: AcceptedOfferKey(source: ShardId, component: ComponentId) => ();
     /// The components whose rows are leaving this shard, and those that have left it with their keys still to be deleted.
     80 Resident Stays Deleted image_exports: ImageExportKey(component: HolderId) => crate::moves::image::Export;
     /// The names of objects in the records of a component, until its entries have left.
     81 Lazy Drained Deleted own_occurrences: OwnOccurrenceKey(component: HolderId, index: u64) => Vec<LocalName>;
+    /// Queue of the settled promises whose outcomes have yet to join a component's image. Each row holds a count.
+    85 Lazy Drained Deleted image_outcomes: ImageOutcomeKey(component: HolderId, index: u64) => PromiseId;
+    /// The proxies whose outcomes a move of format version 4 may have left behind, until they have subscribed.
+    86 Lazy Stays Deleted missing_outcomes: MissingOutcomeKey(promise: PromiseId) => ();
     /// The components that have only some of their rows here, because the others are still to arrive.
     82 Resident Stays Deleted image_imports: ImageImportKey(component: HolderId) => crate::moves::image::Import;
     /// Which objects of a component that has moved are counted in `remote_objects`.

@@ -20,7 +20,7 @@ pub use history::{Partition, confirm_restored_events, parse_stream_end, read_str
 use serde::{Deserialize, Serialize};
 pub use staging::{StagedEvents, check_event};
 use vatwork_types::{
-    Epoch,
+    Epoch, ShardId,
     streams::{StreamEvent, StreamPosition},
 };
 
@@ -38,10 +38,16 @@ const MAX_CHUNK_BYTES: usize = 16 << 10;
 /// What a chunk counts as beyond its events.
 const CHUNK_OVERHEAD_BYTES: u64 = 64;
 
+/// Precedes the name of a stream in the row by which a host counts the names that the components of one module and one
+/// other `home` use. Such a row has no events, and expires like any other. No valid name contains a slash.
+fn format_foreign_prefix(home: ShardId, module_name: &str) -> String {
+    format!("{home}/{module_name}/")
+}
+
 /// A stream whose name is in use in this shard.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Stream {
-    /// The name of the module that has used the stream first. Empty if that was in another shard.
+    /// The name of the module that has used the stream first. Empty if that was outside its component's home.
     creator: String,
     /// The sum of the sizes of its chunks.
     pub retained_bytes: u64,
@@ -116,8 +122,7 @@ impl Kernel {
         match event.component.shard {
             home if home == self.shard => self.append_event(stream, module_name, event),
             home => {
-                // The limits on names are checked where the component runs.
-                self.register_stream(&stream, module_name);
+                self.register_stream(&(format_foreign_prefix(home, module_name) + &stream), "");
                 self.send_item(home, Item::StreamEvent(stream, Box::new(event)));
             }
         }

@@ -10,9 +10,10 @@ use vatwork_abi::{
 };
 use vatwork_types::{TraceId, streams::StreamEvent};
 
+use super::format_foreign_prefix;
 use crate::{
     Kernel,
-    identity::HolderId,
+    identity::{HolderId, HolderKind},
     storage::{Store, encode, schema::StreamKey},
     transaction::check_limit,
 };
@@ -38,25 +39,46 @@ pub fn check_event(stream: &str, value: &Value) -> Result<(), String> {
         .map_err(|error| format!("an event of stream={stream} is malformed: {error}"))
 }
 
+/// Whether a component can use `new_count` more names. `foreign_prefix` is present if it is outside its home.
+///
+/// A move must make no append trap. So such a component is refused only if the names that its module has used here would
+/// alone exceed its home's limit: this shard does not know which module has created them there. And its names count
+/// toward no limit of other components, here or in its home.
+fn check_stream_counts(
+    store: &mut Store,
+    module_name: &str,
+    foreign_prefix: Option<&str>,
+    new_count: usize,
+) -> Result<(), String> {
+    let mut rows = store.scan_prefix::<StreamKey>(());
+    match foreign_prefix {
+        Some(prefix) => rows.retain(|(StreamKey(name), _)| name.starts_with(prefix)),
+        None => rows.retain(|(_, row)| !row.creator.is_empty()),
+    }
+    if foreign_prefix.is_none() {
+        let own_count = rows.iter().filter(|(_, row)| row.creator == module_name).count();
+        check_limit("module_stream_count", own_count + new_count, MAX_MODULE_STREAM_COUNT)?;
+    }
+    check_limit("shard_stream_count", rows.len() + new_count, MAX_SHARD_STREAM_COUNT)
+}
+
 impl StagedEvents {
     pub fn stage_event(
         &mut self,
         store: &mut Store,
+        component: HolderId,
         module_name: &str,
         stream: String,
         event: Record,
     ) -> Result<(), String> {
         check_event(&stream, &event.value)?;
-        if store.get(StreamKey(stream.clone())).is_none() && self.new_streams.insert(stream.clone())
-        {
-            let (rows, new_count) = (store.scan_prefix::<StreamKey>(()), self.new_streams.len());
-            let own_count = rows.iter().filter(|(_, row)| row.creator == module_name).count();
-            check_limit("module_stream_count", own_count + new_count, MAX_MODULE_STREAM_COUNT)
-                .and(check_limit(
-                    "shard_stream_count",
-                    rows.len() + new_count,
-                    MAX_SHARD_STREAM_COUNT,
-                ))
+        let prefix = match component.kind {
+            HolderKind::Foreign(home) => Some(format_foreign_prefix(home, module_name)),
+            _ => None,
+        };
+        let key = StreamKey(prefix.clone().unwrap_or_default() + &stream);
+        if store.get(key).is_none() && self.new_streams.insert(stream.clone()) {
+            check_stream_counts(store, module_name, prefix.as_deref(), self.new_streams.len())
                 .map_err(|cause| format!("cannot create stream={stream}: {cause}"))?;
         }
         self.events.push((stream, event));

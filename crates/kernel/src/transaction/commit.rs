@@ -198,7 +198,7 @@ impl Kernel {
             Effect::Resolve(resolver, outcome) => {
                 self.record_decider(component, resolver);
                 self.retain_identities(iter_outcome_slots(&outcome));
-                self.resolve_promise(resolver, outcome);
+                self.resolve_held_promise(resolver, outcome);
             }
             Effect::Follow(resolver, promise) => {
                 self.record_decider(component, resolver);

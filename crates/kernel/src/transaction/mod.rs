@@ -407,7 +407,13 @@ impl<'a> Scope<'a> {
             }
             Syscall::AppendEvent { stream, event } => {
                 let Transaction { changes, version, .. } = self.transaction;
-                changes.events.stage_event(self.store, &version.manifest.name, stream, event)?;
+                changes.events.stage_event(
+                    self.store,
+                    self.holder,
+                    &version.manifest.name,
+                    stream,
+                    event,
+                )?;
                 Ok(SyscallResult::Done)
             }
         }

@@ -1,11 +1,17 @@
 //! Automatic placement on real kernels. `crates/placement` tests the policy itself.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use vatwork_abi::{codec::Slot, services::*, *};
-use vatwork_types::{ShardId, cluster_map::PlacementSettings, request::Response, session::*};
+use vatwork_types::{
+    ShardId,
+    cluster_map::PlacementSettings,
+    inspect::{PendingArrivals, Query, Report},
+    request::{Response, ShardRequest},
+    session::*,
+};
 
-use crate::support::*;
+use crate::{exit_records::list_components, support::*};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -170,6 +176,73 @@ fn draining_shard_refuses_a_requested_move() {
             (expected_host == 3, expected_host)
         );
     }
+}
+
+fn read_pending_arrivals(client: &mut Client, shard: u32) -> PendingArrivals {
+    match client.run_request(shard, ShardRequest::Inspect(Query::PendingArrivals)) {
+        Response::Report(report) if let Report::PendingArrivals(arrivals) = *report.clone() => {
+            arrivals
+        }
+        response => panic!("expected pending arrivals, not {response:?}"),
+    }
+}
+
+/// Only the destination learns of the drain, and it cannot reach the source at first.
+#[test]
+fn draining_shard_gets_no_component_once_it_expects_none() {
+    let draining_shards = [ShardId(3)].into();
+    let settings = PlacementSettings { automatic_choice: Some(false), draining_shards };
+    let mut hosts = BTreeSet::new();
+    for (round, restarted_shard) in
+        (0..16).flat_map(|round| [None, Some(2), Some(3)].map(|shard| (round, shard)))
+    {
+        let mut fixture = Fixture::new(4);
+        let [component, _, holder] =
+            [2, 3, 4].map(|shard| fixture.spawn_service(Placement::Shard(shard)));
+        fixture.client.call_method::<()>(holder.root, "keep", [component.root]);
+        fixture.client.run_until_idle();
+        // In the earlier rounds the source then waits for the answer of shard 4 to its hold.
+        let request_id = fixture.client.submit_move(component.admin, 3, 5000);
+        fixture.client.run_for(round * ROUND_TIME);
+        fixture.client.broken_links = [(4, 2), (3, 2), (2, 3)].into();
+        restarted_shard.into_iter().for_each(|shard| fixture.client.restart_leader(shard));
+        assert!(!read_pending_arrivals(&mut fixture.client, 3).is_final());
+        fixture.client.get_shard(3).kernel.set_placement_settings(&settings);
+        for healed_links in [&[][..], &[(3, 2), (2, 3)]] {
+            fixture.client.broken_links.retain(|link| !healed_links.contains(link));
+            fixture.client.run_for(SECOND);
+            if read_pending_arrivals(&mut fixture.client, 3).is_final() {
+                break;
+            }
+        }
+        let case = format!("round={round} restarted_shard={restarted_shard:?}");
+        assert!(read_pending_arrivals(&mut fixture.client, 3).is_final(), "{case}");
+        let count_components = |client: &mut Client| list_components(client, 3).len();
+        let component_count = count_components(&mut fixture.client);
+        fixture.client.broken_links.clear();
+        _ = fixture.client.wait_for_move(request_id);
+        fixture.client.run_until_idle();
+        assert_eq!(count_components(&mut fixture.client), component_count, "{case}");
+        assert_eq!(fixture.client.audit_state().table_row_counts.get("accepted_offers"), None);
+        hosts.insert(fixture.get_host(component));
+    }
+    assert_eq!(hosts, [2, 3].into());
+}
+
+#[test]
+fn pending_arrivals_include_a_spawn_until_its_start_has_ended() {
+    let mut fixture = Fixture::new(2);
+    fixture.client.is_registry_down = true;
+    let (module, arguments, placement) = (ModuleHash([7; 32]), Value::null(), Placement::Shard(2));
+    let spawn =
+        SpawnArguments { module, arguments, labels: Default::default(), placement, key: None };
+    let request_id = fixture.client.submit_command(create_call(fixture.spawner, SPAWN, spawn));
+    fixture.client.run_for(SECOND / 10);
+    assert_eq!(read_pending_arrivals(&mut fixture.client, 2).spawn_count, 1);
+    fixture.client.is_registry_down = false;
+    fixture.client.restart_leader(2);
+    fixture.client.wait_for_response(request_id);
+    assert_eq!(read_pending_arrivals(&mut fixture.client, 2).spawn_count, 0);
 }
 
 #[test]

@@ -8,12 +8,13 @@ mod unordered_timers;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use moves::inserted_moves::repeat_with_moves;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_kernel::KernelConfig;
 use vatwork_types::{
-    MonotonicTime, TraceId,
+    MonotonicTime, ShardId, TraceId,
     request::{RequestError, Response, ShardRequest},
     session::*,
 };
@@ -26,7 +27,7 @@ use crate::{
 type Label = u64;
 
 const TIMER: Label = u64::MAX;
-const METHODS: [&str; 22] = [
+const METHODS: [&str; 29] = [
     "resolve_and_join",
     "record",
     "set_timer",
@@ -49,6 +50,13 @@ const METHODS: [&str; 22] = [
     "call_and_watch",
     "pass_on",
     "extend_chain",
+    "store",
+    "store_chain",
+    "send_to_stored",
+    "exit_through_stored",
+    "suspend_with_stored",
+    "resolve_and_send",
+    "follow_and_send",
 ];
 
 fn record_label(guest: &mut Guest, label: Label) -> GuestResult<()> {
@@ -102,7 +110,29 @@ fn pipeline_labels(
     send_labels(guest, receiver, message_counts[2])
 }
 
-/// The root holds the resolver of the component's latest promise.
+/// Stores the first of `length` promises, which each resolve to the next, and the last to `receiver`. Beside it, it
+/// stores as many promises whose values hold `padding_bytes` and the next one.
+fn store_chain(
+    guest: &mut Guest,
+    (receiver, length, padding_bytes): (Slot, usize, usize),
+) -> GuestResult<()> {
+    let mut heads = [receiver; 2];
+    for _ in 0..length {
+        let values =
+            [Value::from_slot(heads[0].0), to_value((heads[1], "x".repeat(padding_bytes)))];
+        for (head, value) in heads.iter_mut().zip(values) {
+            let (promise, resolver) = create_promise(guest)?;
+            guest.run_syscall(Syscall::Resolve {
+                resolver,
+                resolution: Resolution::Fulfill(value),
+            })?;
+            *head = Slot(promise);
+        }
+    }
+    guest.write_root(heads)
+}
+
+/// The root holds the resolver of the component's latest promise, or else a stored promise.
 fn run_method(
     guest: &mut Guest,
     method: &str,
@@ -116,6 +146,39 @@ fn run_method(
             let resolution = Resolution::Fulfill(Value::from_slot(value));
             guest.run_syscall(Syscall::Resolve { resolver: state.slots[0], resolution })?;
             run_method(guest, "join", state, to_value((members, label)))?;
+        }
+        "store" => guest.write_root(Slot(arguments.slots[0]))?,
+        "store_chain" => store_chain(guest, from_value(&arguments))?,
+        // The first label goes to the stored promise.
+        "send_to_stored" => {
+            let (target, labels): (Slot, Range<Label>) = from_value(&arguments);
+            send_label(guest, Slot(state.slots[0]), labels.start, ReplyMode::OneWay)?;
+            run_method(guest, "send", state, to_value((target, labels.start + 1..labels.end)))?;
+        }
+        "exit_through_stored" => {
+            send_label(guest, Slot(state.slots[0]), from_value(&arguments), ReplyMode::OneWay)?;
+            guest.run_syscall(Syscall::Exit { reason: "paid".into() })?;
+        }
+        // Until the component resumes, only its queued message holds the promise.
+        "suspend_with_stored" => {
+            let sends = [
+                (arguments.slots[0], SUSPEND, to_value(())),
+                (guest.root, "store", to_value(Slot(state.slots[0]))),
+            ];
+            for (target, method, arguments) in sends {
+                let (method, reply) = (method.into(), ReplyMode::OneWay);
+                guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
+            }
+            guest.write_root(())?;
+        }
+        "resolve_and_send" => {
+            run_method(guest, "resolve", state.clone(), Value::from_slot(arguments.slots[0]))?;
+            run_method(guest, "send", state, arguments)?;
+        }
+        "follow_and_send" => {
+            let (_, target, labels): (Slot, Slot, Range<Label>) = from_value(&arguments);
+            run_method(guest, "follow", state.clone(), arguments)?;
+            run_method(guest, "send", state, to_value((target, labels)))?;
         }
         "record_proof" => record_label(guest, from_value::<(Label, Slot)>(&arguments).0)?,
         "send_proof" => {
@@ -259,6 +322,9 @@ struct Scenario {
     client: Client,
     module: ModuleHash,
     escrow: Spawned,
+    /// Each with its home.
+    components: Vec<(Spawned, ShardId)>,
+    call_count: usize,
 }
 
 impl Scenario {
@@ -278,18 +344,22 @@ impl Scenario {
         let manifest = create_manifest(&METHODS, &["record", "retry", RETRY_HANDLER], 1);
         let module = client.engine.register_module(manifest, run_recorder);
         let escrow = from_value(&client.try_spawn(1, module, ()).unwrap());
-        Self { client, module, escrow }
+        Self { client, module, escrow, components: vec![(escrow, ShardId(1))], call_count: 0 }
     }
 
     fn spawn_peer(&mut self, shard: u32) -> Spawned {
-        from_value(&self.client.try_spawn(shard, self.module, ()).unwrap())
+        let peer = from_value(&self.client.try_spawn(shard, self.module, ()).unwrap());
+        self.components.push((peer, ShardId(shard)));
+        peer
     }
 
     fn call(&mut self, target: Slot, method: &str, arguments: impl serde::Serialize) {
+        self.run_inserted_move();
         self.client.try_call(target, method, arguments).unwrap();
     }
 
     fn create_promise(&mut self, decider: Slot) -> Slot {
+        self.run_inserted_move();
         self.client.call_method::<[Slot; 1]>(decider, "create", ())[0]
     }
 

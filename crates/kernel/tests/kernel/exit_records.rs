@@ -44,7 +44,7 @@ fn count_record_rows(client: &Client) -> [u64; 8] {
     RECORD_TABLES.map(|table| row_counts.get(table).copied().unwrap_or(0))
 }
 
-fn list_components(client: &mut Client, shard: u32) -> Vec<ComponentId> {
+pub fn list_components(client: &mut Client, shard: u32) -> Vec<ComponentId> {
     let query = Query::Components { after: None, limit: 1000 };
     let Response::Report(report) = client.run_request(shard, ShardRequest::Inspect(query)) else {
         panic!("the listing was refused");

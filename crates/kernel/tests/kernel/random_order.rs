@@ -64,7 +64,8 @@ struct Simulation {
 }
 
 impl Simulation {
-    fn new(seed: u64, has_unreachable_shard: bool) -> Self {
+    /// Without a `profile`, `seed` chooses one.
+    fn new(seed: u64, has_unreachable_shard: bool, profile: Option<Profile>) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let config = KernelConfig {
             table_cache_bytes: if random.random() { 0 } else { 1 << 20 },
@@ -83,7 +84,8 @@ impl Simulation {
         }
         let deliveries = vec![Vec::new(); COMPONENT_COUNT];
         let history = Rc::new(RefCell::new(History { now: Duration::ZERO, deliveries }));
-        let (profile, guest_history) = (Profile::generate(&mut random), history.clone());
+        let (profile, guest_history) =
+            (profile.unwrap_or_else(|| Profile::generate(&mut random)), history.clone());
         let module = (client.engine).register_module(
             create_manifest(&METHODS, &HANDLERS, 1),
             move |guest, event| {
@@ -310,9 +312,9 @@ impl Simulation {
 }
 
 /// Also returns the number of completed moves.
-fn judge_seed(seed: u64, has_moves: bool) -> (Verdict, usize) {
+fn judge_seed(seed: u64, has_moves: bool, profile: Option<Profile>) -> (Verdict, usize) {
     let has_unreachable_shard = seed % 2 == 1;
-    let mut simulation = Simulation::new(seed, has_unreachable_shard);
+    let mut simulation = Simulation::new(seed, has_unreachable_shard, profile);
     simulation.moves = has_moves.then(|| RandomMoves::new(seed, 0.1, ACTIVE_SHARD_COUNT));
     println!("seed={seed} shards={:?}", simulation.shards);
     simulation.run_program();
@@ -346,13 +348,28 @@ fn random_programs_keep_the_order_of_proofs_and_timers_while_components_move() {
     check_move_count(move_count);
 }
 
+#[test]
+fn random_programs_keep_the_order_of_messages_to_stored_promises_while_components_move() {
+    let (mut check_count, mut violations) = (0, Vec::new());
+    for seed in list_seeds().step_by(4) {
+        let (verdict, _) = judge_seed(seed, true, Some(Profile::for_stored_promises()));
+        check_count += verdict.check_counts.get(&Rule::MessageFollowsResolvedPromise).unwrap_or(&0);
+        for (rule, evidence) in verdict.violations.into_iter().take(1) {
+            println!("seed={seed} violates rule={rule:?}: {evidence}");
+            violations.push((seed, rule));
+        }
+    }
+    assert_eq!(violations, []);
+    assert!(list_seeds().count() < 20 || check_count >= 100, "check_count={check_count}");
+}
+
 /// Returns the number of completed moves.
 fn check_seeds(has_moves: bool) -> usize {
     let mut total_move_count = 0;
     let (mut check_counts, mut failed_seeds) =
         (BTreeMap::<_, u64>::new(), BTreeMap::<_, Vec<u64>>::new());
     for seed in list_seeds() {
-        let (verdict, move_count) = judge_seed(seed, has_moves);
+        let (verdict, move_count) = judge_seed(seed, has_moves, None);
         total_move_count += move_count;
         for (rule, count) in verdict.check_counts {
             *check_counts.entry(rule).or_default() += count;

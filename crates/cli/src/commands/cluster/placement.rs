@@ -16,7 +16,7 @@ use vatwork_client::{Error, Operator};
 use vatwork_types::{
     ComponentId, ShardId,
     control::ControlRequest,
-    inspect::{ComponentFilter, ComponentSummary, Query, Report},
+    inspect::{ComponentFilter, ComponentSummary, PendingArrivals, Query, Report},
 };
 
 use crate::{
@@ -32,6 +32,8 @@ const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
 const PASS_DELAY: Duration = Duration::from_secs(1);
 /// The drain fails after this many passes in a row that have moved nothing.
 const MAX_FAILED_PASS_COUNT: u32 = 5;
+/// The drain fails if its shard has no component and still expects one after this many passes.
+const MAX_WAITING_PASS_COUNT: u32 = 30;
 /// A pass ends after this many aborted moves in a row, since each has paused a component in vain.
 const MAX_ABORT_COUNT: u32 = 3;
 /// A pass checks after this many components whether its shard is still draining.
@@ -237,6 +239,14 @@ impl Drain<'_> {
         Ok(summaries)
     }
 
+    async fn read_pending_arrivals(&self, shard: ShardId) -> Result<PendingArrivals> {
+        let request = self.operator.inspect(shard, Query::PendingArrivals);
+        match self.connection.apply_timeout(request).await? {
+            Report::PendingArrivals(arrivals) => Ok(arrivals),
+            report => anyhow::bail!("unexpected report {report:?}"),
+        }
+    }
+
     async fn read_loads(&self) -> Result<()> {
         let map = self.connection.apply_timeout(self.operator.get_committed_cluster_map()).await?;
         let loads = map.iter_shared_shards().map(async |shard| {
@@ -249,14 +259,26 @@ impl Drain<'_> {
         Ok(())
     }
 
-    /// Moves one component at a time, and returns how many. It ends when two passes in a row find none.
+    /// Moves one component at a time, and returns how many. It ends when two passes in a row find none, and the shard
+    /// expects none.
     async fn empty_shard(&self, shard: ShardId) -> Result<usize> {
         let (mut move_count, mut failed_pass_count, mut was_empty, mut destination) =
             (0, 0, false, None);
         loop {
+            // A component that arrives between the two queries is in the list.
+            let arrivals = self.read_pending_arrivals(shard).await?;
             let summaries = self.list_components(shard).await?;
             if summaries.is_empty() && was_empty {
-                return Ok(move_count);
+                if arrivals.is_final() {
+                    return Ok(move_count);
+                }
+                let PendingArrivals { is_draining, source_shards, spawn_count } = arrivals;
+                let source_shards = format_list(source_shards);
+                ensure!(
+                    failed_pass_count < MAX_WAITING_PASS_COUNT,
+                    "shard={shard} can still get components: is_draining={is_draining} spawn_count={spawn_count}, \
+                     and it has accepted moves from source_shards=[{source_shards}]"
+                );
             }
             was_empty = summaries.is_empty();
             eprintln!("Components in shard {shard}: {}", summaries.len());

@@ -121,7 +121,7 @@ impl Kernel {
 
     /// Decides whether this shard accepts a move, which is automatic if it has a `hint`. The source's knowledge of it may be out of date.
     pub(crate) fn admit_move(&self, hint: Option<&MoveHint>) -> Result<(), String> {
-        if self.lifecycle.placer.is_draining(self.shard) {
+        if self.is_draining() {
             return Err("it is draining, until `vatwork cluster undrain-shard`".to_owned());
         }
         let Some(hint) = hint else { return Ok(()) };

@@ -18,7 +18,7 @@ impl Kernel {
         self.take_remaining_rows(
             exporter,
             |kernel, exporter, DeadLetterKey(_, sequence), letter| {
-                kernel.remove_charge(get_dead_letter_charge(owner, &letter));
+                kernel.export_charge(&mut exporter.buffer, get_dead_letter_charge(owner, &letter));
                 kernel
                     .append_row(&mut exporter.buffer, Row::DeadLetter(sequence, Box::new(letter)));
             },
@@ -42,7 +42,7 @@ impl Kernel {
             |kernel, exporter, EventKey(_, lane, index), mut event| {
                 match &mut event {
                     Event::Message(message) => {
-                        kernel.remove_charge(get_message_charge(message));
+                        kernel.export_charge(&mut exporter.buffer, get_message_charge(message));
                         kernel.report_message_location(message, location);
                     }
                     Event::Notification { .. } => {}

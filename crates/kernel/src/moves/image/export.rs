@@ -29,7 +29,7 @@ use crate::{
 /// The rows that the task reads between two checks of its budget.
 pub(super) const SCANNED_ROW_COUNT: usize = 128;
 
-/// In their order.
+/// In their order, except for `Outcomes`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Stage {
     /// These three only read, to find the own objects that records name.
@@ -48,6 +48,8 @@ enum Stage {
     Keys(Option<KeyHash>),
     /// Follows the last page.
     KeyDeletion,
+    /// Follows `Watchers`.
+    Outcomes,
 }
 
 /// The progress of an export.
@@ -186,6 +188,9 @@ impl Kernel {
         let export = self.store.get(ImageExportKey(component)).expect("export has a row");
         let task = export.get_task(component);
         if !export.is_sent() {
+            if export.destination != self.shard && !matches!(export.stage, Stage::Keys(_)) {
+                self.load_outcome_queue(component);
+            }
             self.moves.images.exports.insert(component, Default::default());
             self.unload_ordering(component);
         }
@@ -287,6 +292,11 @@ impl Kernel {
             }
             Stage::Dependents => self.export_dependents(exporter),
             Stage::Watchers => self.export_watchers(exporter),
+            Stage::Outcomes => {
+                if self.export_next_outcome(exporter) {
+                    return;
+                }
+            }
             Stage::Keys(mut last_hash) => {
                 let Exporter { export, buffer, .. } = exporter;
                 // The last page of keys is empty, and has the horizon.
@@ -333,7 +343,8 @@ impl Kernel {
                 }
             }
             Stage::Dependents => export.begin_stage::<WatcherKey>(Stage::Watchers, component),
-            Stage::Watchers => export.stage = Stage::Keys(None),
+            Stage::Watchers => export.stage = Stage::Outcomes,
+            Stage::Outcomes => export.stage = Stage::Keys(None),
             Stage::Keys(_) | Stage::KeyDeletion => {
                 export.stage = Stage::KeyDeletion;
                 export.remaining = KeyRange::from_prefix::<UsedKeyKey>(export.key_scope);

@@ -15,7 +15,8 @@
 //! | `events` | The inbox and the dead letters. |
 //! | `dependents` | Followers, and messages that wait for promises. |
 //! | `discard` | A partial image whose other shard is lost. |
-//! | `watchers` | Watchers and timers. They come last, because the destination serves their promises at once. |
+//! | `watchers` | Watchers and timers. They follow the inbox, because the destination serves their promises at once. |
+//! | `outcomes` | The outcomes of the settled promises that the other rows name. |
 //!
 //! An account moves from shard 1 to 3. Its root record names a statement, to which a session of shard 1 has a
 //! reference too, so the statement's entry has the count 2.
@@ -32,6 +33,7 @@ mod events;
 mod export;
 mod import;
 mod offer;
+mod outcomes;
 mod page;
 mod size;
 mod watchers;
@@ -60,6 +62,9 @@ pub struct Images {
     /// Has an element for each row of `image_exports` whose last page is not sent.
     exports: BTreeMap<HolderId, entries::OwnCounts>,
     dependency_counts: FxHashMap<HolderId, size::DependencyCount>,
+    outcome_counts: FxHashMap<HolderId, outcomes::OutcomeCount>,
+    /// Has an element for each export to another shard whose last outcome is not sent.
+    outcome_queues: BTreeMap<HolderId, outcomes::OutcomeQueue>,
     /// By scope.
     key_copies: FxHashMap<ComponentId, offer::KeyCopy>,
     partial_modules: FxHashMap<ModuleHash, offer::PartialModule>,

@@ -214,6 +214,7 @@ impl Kernel {
     pub(crate) fn end_image_preparation(&mut self, holder: HolderId) {
         let component = self.get_component_id(holder);
         self.moves.images.dependency_counts.remove(&holder);
+        self.moves.images.outcome_counts.remove(&holder);
         self.moves.images.key_copies.retain(|_, copy| copy.component != component);
     }
 
@@ -223,6 +224,8 @@ impl Kernel {
             Some("the clean-up after its last upgrade")
         } else if !self.count_dependencies(component) {
             Some("the count of the promises that it follows or has sent to")
+        } else if !self.count_outcomes(component) {
+            Some("the count of its settled promises")
         } else {
             self.garbage.may_have_elements(component).then_some("the deletion of a collection")
         }

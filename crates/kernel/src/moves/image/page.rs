@@ -1,6 +1,6 @@
 //! The channel item that carries rows of a component, and the buffer in which one is filled.
 
-use std::rc::Rc;
+use std::{collections::BTreeSet, rc::Rc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,9 +12,10 @@ use super::watchers::MovedWatcher;
 use crate::{
     Kernel,
     channels::frame::Item,
-    identity::{Identity, Message, PromiseId, Resolver, iter_outcome_slots},
+    identity::{Identity, Message, PromiseId, Resolver, Sender, iter_outcome_slots},
     names::NameOrigin,
     promises::origins::Origin,
+    quota::{Charge, is_charged},
     references::{bodies::BodySlot, is_counted},
     storage::{
         rows::{Component, Entry, Event, Lane, LaneBounds, Referent, StoredDeadLetter, Usage},
@@ -86,7 +87,7 @@ pub enum Row {
     Follower(PromiseId, Resolver),
     PipelinedMessage(Box<Message>),
     Watcher(LocalName, Box<MovedWatcher>),
-    /// Follows a watcher that has been served, and holds no count of the promise.
+    /// Follows a row that names the promise, of which it holds no count.
     Outcome(PromiseId, Box<Outcome<Identity>>, Option<Origin>),
     /// Follows the outcomes of its watcher.
     DelayedResult(LocalName, bool),
@@ -157,20 +158,44 @@ pub(super) struct PageBuffer {
     page: Page,
     /// Includes the bodies that precede the page.
     byte_count: u64,
+    /// The sessions that are charged for its rows.
+    charged_sessions: BTreeSet<Sender>,
 }
 
 impl PageBuffer {
     pub fn new(component: ComponentId, destination: ShardId) -> Self {
         let page = Page { component, rows: Vec::new(), slots: Vec::new() };
-        Self { destination, page, byte_count: 0 }
+        Self { destination, page, byte_count: 0, charged_sessions: BTreeSet::new() }
     }
 }
 
 impl Kernel {
+    /// Ends this shard's `charge` for the next row of `buffer`. One byte keeps a closed session in its client's account
+    /// until the destination has reported its own charge.
+    pub(super) fn export_charge(
+        &mut self,
+        buffer: &mut PageBuffer,
+        charge @ (payer, bytes): Charge,
+    ) {
+        if payer.holder.is_session()
+            && is_charged(payer.holder, bytes)
+            && buffer.destination != self.shard
+            && buffer.charged_sessions.insert(payer)
+        {
+            self.report_charge(payer, 1);
+        }
+        self.remove_charge(charge);
+    }
+
     /// Takes over the counts of `row`. Sends the page if it is then full.
     pub(super) fn append_row(&mut self, buffer: &mut PageBuffer, row: Row) {
         let previous_count = buffer.page.slots.len();
         row.append_slots(&mut buffer.page.slots);
+        // The component cannot reach a promise through its follower.
+        if !matches!(row, Row::Follower(..)) {
+            let component = self.get_holder_id(buffer.page.component);
+            self.queue_outcomes(component, &buffer.page.slots[previous_count..]);
+        }
         for slot in buffer.page.slots[previous_count..].iter().filter(|slot| is_counted(slot)) {
             buffer.byte_count +=
                 SLOT_BYTES + slot.as_body().map_or(0, |body| body.byte_count.into());
@@ -188,13 +213,17 @@ impl Kernel {
     pub(super) fn send_page(&mut self, buffer: &mut PageBuffer) {
         if !buffer.page.rows.is_empty() {
             let empty = PageBuffer::new(buffer.page.component, buffer.destination);
-            let PageBuffer { destination, page, byte_count } = std::mem::replace(buffer, empty);
+            let PageBuffer { destination, page, byte_count, charged_sessions } =
+                std::mem::replace(buffer, empty);
             self.store.count_copy(byte_count as usize);
             match destination == self.shard {
                 true => self.discard_page(&page),
                 false => {
                     self.send_image_item(destination, &Item::Image(Box::new(page)), byte_count)
                 }
+            }
+            for session in charged_sessions {
+                self.send_item(destination, Item::ImageChargeFence(session));
             }
         }
     }

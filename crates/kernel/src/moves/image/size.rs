@@ -39,7 +39,8 @@ pub struct ImageSize {
     /// As the storage quota counts them.
     pub byte_count: u64,
     row_count: u64,
-    /// The rows whose move changes other rows too: objects, imports, resolvers, watchers, events and dependents.
+    /// The rows whose move changes other rows too: objects, imports, resolvers, watchers, events, dependents and
+    /// outcomes.
     linked_row_count: u64,
 }
 
@@ -99,6 +100,10 @@ impl Kernel {
                 + letter_count,
         };
         self.add_dependents(component, &mut size);
+        if let Some(count) = self.moves.images.outcome_counts.get(&component) {
+            size.linked_row_count += count.outcome_count;
+            size.byte_count += count.byte_count;
+        }
         size
     }
 

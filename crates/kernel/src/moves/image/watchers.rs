@@ -10,7 +10,7 @@ use vatwork_types::ComponentId;
 use super::{export::Exporter, page::Row};
 use crate::{
     Kernel,
-    identity::{HolderId, PromiseId, RetryChain, iter_outcome_slots},
+    identity::{HolderId, PromiseId, RetryChain},
     storage::{
         rows::{Alarm, Subscriber, Subscription, Watcher},
         schema::{ImageImportKey, PromiseKey, TimerKey, WatcherKey},
@@ -47,10 +47,7 @@ impl Kernel {
         for &subscription @ Subscription { promise, .. } in &watcher.subscriptions {
             // A partial image can lack the outcomes of its last watcher.
             if watcher.unsettled_count == 0 && exporter.export.destination != self.shard {
-                let outcome = self.copy_outcome(promise);
-                self.retain_identities(iter_outcome_slots(&outcome));
-                let origin = self.store.get_promise(promise).find_origin(promise);
-                outcomes.push(Row::Outcome(promise, Box::new(outcome), origin));
+                outcomes.push(self.create_outcome_row(component, promise));
             }
             let row = self.store.get_promise(promise);
             calls.push((row.callee, row.retry));

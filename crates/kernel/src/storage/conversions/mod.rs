@@ -1,6 +1,7 @@
 //! How the rows of earlier versions become those of [`super::schema`]. See `docs/formats.md`.
 
 mod dead_letters;
+mod moves;
 mod ordering;
 mod promises;
 mod settlements;
@@ -17,7 +18,7 @@ use super::{
     rows::{DependentGroup, Promise},
     schema::{
         AlarmKey, DeadLetterKey, EventKey, HeaderKey, HistoryKey, ImageExportKey, LaneKey,
-        PromiseKey, SettlementKey,
+        NameOriginKey, PromiseKey, SettlementKey, StreamKey,
     },
 };
 use crate::identity::PromiseId;
@@ -59,4 +60,6 @@ const CONVERSIONS: &[Conversion] = &[
     Conversion::from_rows(FormatVersion::V4, 134, ordering::delete_row),
     // Appends `deletes_keys: false`, because a successor may already use the keys.
     Conversion::from_values(FormatVersion::V5, ImageExportKey::TAG, |row| [row, &[0]].concat()),
+    Conversion::from_rows(FormatVersion::V5, NameOriginKey::TAG, moves::list_missing_outcomes),
+    Conversion::from_rows(FormatVersion::V5, StreamKey::TAG, moves::delete_foreign_stream),
 ];

@@ -314,8 +314,9 @@ fn keys_of_all_sessions_count_toward_their_clients_quota_until_they_expire() {
 #[test]
 fn dead_letters_count_after_their_session_has_closed_until_they_are_discarded() {
     let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
-    for shard in [1, 2] {
-        let mut client = Client::with_config(2, config.clone());
+    for (shard, destinations) in [(1, &[][..]), (2, &[]), (1, &[2]), (2, &[1]), (2, &[3, 1, 3, 2])]
+    {
+        let mut client = Client::with_config(3, config.clone());
         let (service, component) = spawn_component(&mut client, shard);
         let send_in_new_session = |client: &mut Client| {
             let mut process = Process::open(client, 1, create_principal(2, "a"), "key", 1);
@@ -326,6 +327,15 @@ fn dead_letters_count_after_their_session_has_closed_until_they_are_discarded() 
             response
         };
         (0..16).for_each(|_| assert_eq!(send_in_new_session(&mut client), Response::Done));
+        for destination in destinations {
+            let request_id = client.submit_move(service.admin, *destination, 5000);
+            client.run_until(|cluster| {
+                cluster.audit_state();
+                cluster.find_final_response(request_id).is_some()
+            });
+            client.wait_for_move(request_id).unwrap();
+            client.run_until_idle();
+        }
         assert_invalid(send_in_new_session(&mut client), "client_quota_bytes");
         client.audit_state();
 

@@ -785,3 +785,13 @@ fn proof_follows_a_message_to_a_promise_that_another_shard_has_resolved() {
     assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
     scenario.client.audit_state();
 }
+
+repeat_with_moves!(
+    proof_and_timer_follow_the_result_of_a_retried_call,
+    retried_call_is_rejected_with_the_termination_of_its_callee,
+    direct_messages_follow_those_that_fulfilled_promises_still_hold,
+    proof_follows_a_join_that_holds_a_result_and_an_upgrade_rejection,
+    trapped_message_with_a_proof_precedes_a_later_result,
+    proof_follows_a_result_if_both_are_watched_after_the_termination,
+    proof_follows_a_message_to_a_promise_that_another_shard_has_resolved,
+);

@@ -4,6 +4,8 @@ mod aborts;
 mod changing_trees;
 mod costs;
 mod holds;
+pub mod inserted_moves;
+mod resolved_promises;
 
 use super::*;
 

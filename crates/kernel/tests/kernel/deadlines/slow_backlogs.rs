@@ -9,7 +9,7 @@ fn create_narrow_channel() -> Scenario {
     let manifest = create_manifest(&METHODS, &["record"], 1);
     let module = client.engine.register_module(manifest, run_recorder);
     let escrow = from_value(&client.try_spawn(2, module, ()).unwrap());
-    let mut scenario = Scenario { client, module, escrow };
+    let mut scenario = Scenario { client, module, escrow, components: Vec::new(), call_count: 0 };
     scenario.set_timer(Duration::from_millis(500));
     scenario
 }

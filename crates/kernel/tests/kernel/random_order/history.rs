@@ -76,6 +76,8 @@ pub struct Delivery {
     /// For each watched promise, whether it was fulfilled.
     pub fulfillments: Vec<bool>,
     pub actions: Vec<Action>,
+    /// The promises in the state of `actor` afterwards.
+    pub stored_promises: Vec<Id>,
 }
 
 pub struct History {

@@ -11,6 +11,8 @@ use super::history::{Action, Actor, Delivery, Id, ResultKind, Target};
 pub enum Rule {
     /// An event is delivered at most once, with the decided outcome. Messages keep their sender's order.
     Delivery,
+    /// Once its sender knows what a promise has resolved to, a message to that promise precedes its later ones.
+    MessageFollowsResolvedPromise,
     ProofFollowsMessages,
     ProofFollowsResults,
     /// A proof is about a component that has exited.
@@ -209,6 +211,55 @@ impl<'a> Oracle<'a> {
         }
     }
 
+    /// The promises whose resolution the component learns from `action`, or else from the event of `step`.
+    fn list_learned_promises(&self, step: &Delivery, action: Option<&Action>) -> Vec<Id> {
+        match (action, step.event.and_then(|event| self.causes.get(&event))) {
+            (Some(Action::Resolve { promise, .. }), _) => vec![*promise],
+            (None, Some((_, Action::Watch { promises, .. }))) => promises.clone(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// A component knows a resolution from its own delivery or watcher, for as long as it stores the promise.
+    fn check_pipelined_messages(&self, actor: Actor, verdict: &mut Verdict) {
+        let mut known_promises = BTreeSet::new();
+        // The messages that wait for each promise, and those that have joined the order of each receiver.
+        let mut waiting_messages = BTreeMap::<Id, Vec<Id>>::new();
+        let mut joined_messages = BTreeMap::<Actor, Vec<Id>>::new();
+        for &step in self.steps.iter().filter(|step| step.actor == actor) {
+            for action in [None].into_iter().chain(step.actions.iter().map(Some)) {
+                let mut promises = self.list_learned_promises(step, action);
+                known_promises.extend(promises.iter().copied());
+                match action {
+                    Some(&Action::Send { message, target: Target::Promise(promise), .. }) => {
+                        waiting_messages.entry(promise).or_default().push(message);
+                        promises.extend(known_promises.get(&promise));
+                    }
+                    Some(&Action::Send {
+                        message, target: Target::Component(receiver), ..
+                    }) => {
+                        let Some(later) = self.deliveries.get(&message) else { continue };
+                        for earlier in joined_messages.remove(&receiver).unwrap_or_default() {
+                            let (holds, send) =
+                                (self.precedes(earlier, later), self.causes[&earlier].0);
+                            let rule = Rule::MessageFollowsResolvedPromise;
+                            verdict.check_rule(rule, holds, earlier, &[send, step, later]);
+                        }
+                    }
+                    _ => {}
+                }
+                for promise in promises {
+                    if let Some(ResultKind::Reference(receiver)) = self.trace_chain(promise).result
+                    {
+                        let messages = waiting_messages.remove(&promise).unwrap_or_default();
+                        joined_messages.entry(receiver).or_default().extend(messages);
+                    }
+                }
+            }
+            known_promises.retain(|promise| step.stored_promises.contains(promise));
+        }
+    }
+
     /// A proof has not arrived before its component's exit, nor before the causes of its event.
     fn find_earliest_arrival(&self, step: &Delivery, exit: &Delivery) -> u32 {
         let (cause, action) = self.causes[&step.event.expect("a client sends no proof")];
@@ -345,6 +396,7 @@ impl<'a> Oracle<'a> {
 
     pub fn check_history(&self, verdict: &mut Verdict) {
         self.check_deliveries(verdict);
+        (0..self.shards.len()).for_each(|actor| self.check_pipelined_messages(actor, verdict));
         for &step in &self.steps {
             step.proofs.iter().for_each(|component| self.check_proof(step, *component, verdict));
             self.check_timer(step, verdict);

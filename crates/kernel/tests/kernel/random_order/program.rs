@@ -27,6 +27,8 @@ enum Operation {
     RetriedCall,
     TailCall,
     SendToPromise,
+    /// Sends to a promise, and then to each reference.
+    SendToPromiseAndReferences,
     CreatePromise,
     Resolve,
     Follow,
@@ -60,6 +62,23 @@ impl Profile {
         weights
             .extend(optional_operations.map(|kind| (kind, [0, 1, 4][random.random_range(0..3)])));
         Self { weights, has_joins, storage_probability: [0.0, 0.5, 1.0][random.random_range(0..3)] }
+    }
+
+    /// Mostly stores promises, and sends through them before and after their resolution.
+    pub fn for_stored_promises() -> Self {
+        use Operation::*;
+        let weights = vec![
+            (SendToPromiseAndReferences, 6),
+            (Call, 4),
+            (Resolve, 4),
+            (CreatePromise, 3),
+            (Watch, 3),
+            (Follow, 1),
+            (RetriedCall, 1),
+            (Monitor, 1),
+            (SetTimer, 1),
+        ];
+        Self { weights, has_joins: false, storage_probability: 1.0 }
     }
 }
 
@@ -180,6 +199,14 @@ impl Turn<'_, '_> {
         })
     }
 
+    /// Sends a one-way message whose delivery sends nothing.
+    fn send_final_message(&mut self, target: Target, name: Slot) -> GuestResult<()> {
+        let depth = std::mem::replace(&mut self.depth, 1);
+        self.send_message((target, name), ReplyMode::OneWay, None)?;
+        self.depth = depth;
+        Ok(())
+    }
+
     fn choose_target(&mut self) -> (Target, Slot) {
         let (actor, reference) = self.choose_reference();
         (Target::Component(actor), reference)
@@ -293,6 +320,15 @@ impl Turn<'_, '_> {
             }
             (Operation::SendToPromise, Some((id, name)), _) => {
                 self.send_call((Target::Promise(id), name)).and_then(|id| self.keep_promise(id))?
+            }
+            (Operation::SendToPromiseAndReferences, Some((id, name)), _) => {
+                self.send_final_message(Target::Promise(id), name)?;
+                let own_reference = (self.root.actor, Slot(self.guest.root));
+                for (actor, name) in
+                    self.root.names.references.clone().into_iter().chain([own_reference])
+                {
+                    self.send_final_message(Target::Component(actor), name)?;
+                }
             }
             (Operation::CreatePromise, ..) => {
                 let (id, promise, resolver) = self.create_durable_promise()?;
@@ -436,6 +472,7 @@ pub fn run_program(
     }
 
     let Turn { guest, mut root, actions, .. } = turn;
+    trim_oldest(&mut root.names.promises);
     let History { now, deliveries } = &mut *history.borrow_mut();
     deliveries[root.actor].truncate(root.delivery_count);
     deliveries[root.actor].push(history::Delivery {
@@ -447,10 +484,10 @@ pub fn run_program(
         has_proof: !received_proofs.is_empty(),
         fulfillments: outcomes.iter().map(Result::is_ok).collect(),
         actions,
+        stored_promises: root.names.promises.iter().map(|(id, _)| *id).collect(),
     });
     root.delivery_count += 1;
     trim_oldest(&mut root.names.references);
-    trim_oldest(&mut root.names.promises);
     trim_oldest(&mut root.names.proofs);
     guest.write_root(root)?;
     Ok(Completion::Return(Value::null()))

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use vatwork_abi::services::*;
-use vatwork_kernel::KernelConfig;
-use vatwork_types::session::Command;
+use vatwork_abi::{limits::MAX_MODULE_STREAM_COUNT, services::*};
+use vatwork_kernel::{KernelConfig, SHARD_FORMAT};
+use vatwork_types::{format::FormatVersion, session::Command};
 
 use super::*;
 
@@ -92,4 +92,49 @@ fn credit_slows_a_component_whose_home_is_unreachable() {
 fn quota_bounds_the_events_that_wait_for_an_unreachable_home() {
     let config = KernelConfig { storage_quota_bytes: 2 << 20, ..KernelConfig::default() };
     assert!((200..300).contains(&append_during_outage(config).0));
+}
+
+fn try_append(client: &mut Client, producer: Spawned, stream: String) -> Outcome {
+    client.try_call(producer.root, "append", (stream, [1], 0))
+}
+
+#[test]
+fn move_makes_no_append_trap_in_the_host_or_in_the_home() {
+    let mut client = Client::new(3);
+    let [visitor, resident] = [2, 3].map(|shard| spawn_producer(&mut client, shard));
+    let other_module = register_producer(&client, "other");
+    let other = from_value(&client.try_spawn(2, other_module, ()).unwrap());
+    // With `starts`, each module then has its limit in each shard. The visitor also uses the other module's names.
+    let append_to_all = |client: &mut Client, producer, prefix| {
+        for index in 1..MAX_MODULE_STREAM_COUNT {
+            try_append(client, producer, format!("{prefix}-{index}")).unwrap();
+        }
+    };
+    append_to_all(&mut client, other, "other");
+    append_to_all(&mut client, visitor, "visitor");
+    client.move_component(visitor.admin, 3).unwrap();
+    append_to_all(&mut client, visitor, "visitor");
+    append_to_all(&mut client, visitor, "other");
+    append_to_all(&mut client, resident, "resident");
+    append_to_all(&mut client, visitor, "visitor");
+    try_append(&mut client, resident, "visitor-1".into()).unwrap_err();
+    client.audit_state();
+}
+
+#[test]
+fn conversion_frees_the_names_that_visitors_have_taken_in_format_version_4() {
+    const STREAMS_TAG: u8 = 162;
+    let mut client = Client::new(3);
+    let visitor = spawn_producer(&mut client, 2);
+    client.move_component(visitor.admin, 3).unwrap();
+    append_trades(&mut client, visitor.root, &[1]);
+    client.run_until_idle();
+    let stream_counts = [2, 3].map(|shard| {
+        let mut rows = client.get_shard(shard).state.rows.borrow().clone();
+        assert!(rows.keys().any(|key| key[0] == STREAMS_TAG));
+        rows.get_mut(SHARD_FORMAT.version_key).unwrap()[0] = FormatVersion::V4.0;
+        let rows = SHARD_FORMAT.migrate_rows(rows, FormatVersion::V5);
+        rows.keys().filter(|key| key[0] == STREAMS_TAG).count()
+    });
+    assert_eq!(stream_counts, [2, 0]);
 }

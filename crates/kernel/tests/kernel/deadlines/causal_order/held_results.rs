@@ -231,3 +231,8 @@ fn proof_does_not_wait_for_the_final_messages_of_another_component() {
     let labels = scenario.read_labels();
     assert!(labels[..10].contains(&PROOF) && labels.last() == Some(&0), "{labels:?}");
 }
+
+repeat_with_moves!(
+    proof_in_a_result_follows_a_later_join_of_its_components_result_and_another_proof,
+    proof_does_not_wait_for_the_final_messages_of_another_component,
+);

@@ -286,3 +286,9 @@ fn proof_that_a_delivery_passes_to_its_own_component_follows_a_later_join_of_tha
     scenario.call(bank.root, "resolve", ());
     assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
 }
+
+repeat_with_moves!(
+    proof_follows_an_incomplete_join_whose_result_arrives_after_it,
+    relayed_result_in_a_join_holds_its_callees_proof_and_no_other,
+    proof_that_a_delivery_passes_to_its_own_component_follows_a_later_join_of_that_delivery,
+);

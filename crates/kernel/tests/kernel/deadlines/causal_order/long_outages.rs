@@ -90,3 +90,7 @@ fn proof_follows_a_message_to_a_resolved_promise_whose_shard_is_unreachable_for_
     assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
     scenario.client.audit_state();
 }
+
+repeat_with_moves!(
+    proof_follows_a_message_to_a_resolved_promise_whose_shard_is_unreachable_for_long,
+);
