@@ -91,6 +91,7 @@ open bugs.
 - [A lifecycle run of 3.4 million trades](design/long-lifecycle-run.md)
 - [Replacing a lost shard](design/lost-shards.md)
 - [A shard keeps the modules of its latest exits](design/module-retention.md)
+- [Outcomes move with their component](design/moved-outcomes.md)
 - [Moves under faults](design/moves-under-faults.md)
 - [Moving a live component: holds and routes](design/moves.md)
 - [Only marked entry points suspend](design/must-complete.md)
@@ -265,6 +266,7 @@ open bugs.
 - [A discard overtook a queued fetch](bugs/discard-overtakes-fetch.md)
 - [A disconnect leaked the references in a keyed HTTP result](bugs/disconnected-keyed-call.md)
 - [Damage to the log's end and to its position file lost a commit silently](bugs/double-damage-erases-commit.md)
+- [`drain-shard` reported an empty shard that then received a component](bugs/drain-reports-empty-shard.md)
 - [Dropping a `Reference` released a name that another process held](bugs/drop-after-release.md)
 - [Automatic cleanup released a reference that a keyed result returned](bugs/drop-releases-keyed-result.md)
 - [A Rust import returned a dead reference](bugs/drop-releases-unread-import.md)
@@ -303,10 +305,12 @@ open bugs.
 - [A former host deleted the keys of the name's next component](bugs/former-host-deletes-inherited-keys.md)
 - [A former shard blocked a stored repeat](bugs/former-shard-blocks-repeat.md)
 - [A pipelined call can run after an earlier one was refused](bugs/gaps-after-a-refusal.md)
+- [A component that kept dropping collections could not move](bugs/garbage-blocks-move.md)
 - [Growth after a rollback blocked a fix](bugs/growth-after-rollback.md)
 - [An HTTP call hung at the limit for pending commands](bugs/hang-at-reply-budget.md)
 - [A held result is overtaken by its sender's proof](bugs/held-result-order.md)
 - [An upgrade from a module of 0.1 changed values unseen](bugs/hidden-types.md)
+- [An outage of its home turned off a moved sender's credit](bugs/home-outage-disables-credit.md)
 - [A delayed HTTP repeat ran although its target still had the key](bugs/http-repeat-outlasts-retention.md)
 - [Idle records changed their value in a third version](bugs/idle-records.md)
 - [An open did not get the retention that it requested](bugs/ignored-retention.md)
@@ -366,6 +370,11 @@ open bugs.
 - [A rollback put one owner's field on another's value](bugs/misplaced-fields.md)
 - [Modules of the 0.3 SDK that nodes of release 0.2 deployed](bugs/modules-deployed-under-0-2.md)
 - [A move never ended while its leader could not reach the new node](bugs/move-across-failed-link.md)
+- [A move turned a resolved promise into an unresolved one](bugs/move-forgets-resolution.md)
+- [After a move, a component trapped on streams that it already used](bugs/move-makes-appends-trap.md)
+- [A move removed closed sessions from their client's quota](bugs/move-resets-client-quota.md)
+- [The move of a tiny component stalled its shard for seconds](bugs/move-rewrites-shared-queue.md)
+- [A moved contract's proof overtook the result that it relayed](bugs/moved-contract-skips-exit-flush.md)
 - [A stored key ran again after its component's host was replaced](bugs/moved-keys-lost-with-host.md)
 - [One map of maps blocked `migrate`](bugs/nested-map-blocks-migrate.md)
 - [A new leader repeated a poll until its clock caught up](bugs/new-leader-repeats-polls.md)
@@ -387,6 +396,7 @@ open bugs.
 - [A moved predecessor's keyed outcomes were not found](bugs/outcomes-in-former-hosts.md)
 - [A closed HTTP session kept outcomes that nobody could fetch](bugs/outcomes-of-closed-sessions.md)
 - [A proof that a component passed to itself ran before a join of the same delivery](bugs/own-proof-before-join.md)
+- [A moved component's later messages overtook those at its own promise](bugs/own-resolution-overtaken-after-move.md)
 - [`token revoke` failed after revoking its own token](bugs/own-token-revocation.md)
 - [A panicking default function could not be fixed](bugs/panicking-default-blocks-upgrade.md)
 - [A failed `cluster init --add` blocked its repetition](bugs/partial-node-directory.md)

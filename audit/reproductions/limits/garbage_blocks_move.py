@@ -1,9 +1,4 @@
-# test: fail
-# known issue: Hangs and crashes
-# trigger: A moving component has a message in a promise's long shared queue, or keeps replacing a collection in a
-#   saturated shard
-# effect: The move stalls its shard for 3 to 8 s, or always aborts.
-# avoid: Pin the component, or suspend it for the move.
+# test: pass
 """A busy component must be movable, so that its shard can be relieved or drained.
 
 The component keeps replacing its only collection, of 5,000 entries, which saturates its shard. Three moves with a

@@ -1,4 +1,4 @@
-//! One kind that serves as contract, escrow, producer and consumer.
+//! One kind that serves as contract and escrow.
 
 use vatwork_sdk::prelude::*;
 
@@ -8,7 +8,6 @@ pub struct Party {
     events: Vec<String>,
     peer: Option<PartyRef>,
     decision: Option<Decision<()>>,
-    sent_count: u64,
 }
 
 #[object]
@@ -73,35 +72,6 @@ impl Party {
     #[handler]
     fn record_proof(&mut self, proof: Outcome<Termination>) {
         self.events.push(format!("proof={}", proof.is_ok()));
-    }
-
-    /// Sends the peer `count` messages of `byte_count` bytes, one in each millisecond.
-    pub fn start_producing(&self, count: u64, byte_count: u64) {
-        set_unordered_timer(
-            Duration::from_millis(1),
-            Self::handlers().produce_message(count, byte_count),
-        );
-    }
-
-    #[timer]
-    fn produce_message(&mut self, count: u64, byte_count: u64) {
-        self.sent_count += 1;
-        // Pseudorandom, so that the store cannot compress it.
-        let words = (0..byte_count / 8).map(|index| {
-            let word = (self.sent_count << 20 | index).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            (word ^ word >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9)
-        });
-        let payload = Vec::from_iter(words.flat_map(u64::to_le_bytes));
-        self.peer.unwrap().consume_message(ByteBuf::from(payload)).send();
-        if self.sent_count < count {
-            self.start_producing(count, byte_count);
-        }
-    }
-
-    pub fn consume_message(&self, _payload: ByteBuf) {}
-
-    pub fn refuse_message(&self, _payload: ByteBuf) -> Result<()> {
-        Err("refused".into())
     }
 }
 

@@ -87,6 +87,15 @@ impl Kernel {
         }
     }
 
+    /// Where to send a signal that slows the remote `sender`. This shard need not have its route, and its home may be
+    /// unavailable, so a signal that a message causes returns to the shard that the message has come from.
+    pub(crate) fn get_signal_destination(&self, sender: Sender) -> ShardId {
+        match self.channels.message_source {
+            Some((source, host)) if source == sender && !sender.holder.is_session() => host,
+            _ => self.get_sender_location(sender),
+        }
+    }
+
     /// A signal for `sender` ends in its host, and its home passes it on. Any other shard drops it, so none can loop.
     pub(crate) fn accepts_signals(&self, sender: Sender) -> bool {
         sender.shard == self.shard || self.get_sender_location(sender) == self.shard

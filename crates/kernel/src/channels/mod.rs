@@ -35,7 +35,7 @@ use vatwork_types::{MonotonicTime, ShardId, state_machine::Output};
 
 use crate::{
     Kernel,
-    identity::HolderId,
+    identity::{HolderId, Sender},
     references::bodies::transfer::TransferTimeouts,
     storage::{
         rows::{Channel, push_index},
@@ -66,6 +66,8 @@ pub struct Channels {
     /// Peers that have a backlog, and room for it.
     ready_peers: VecDeque<ShardId>,
     producer: HolderId,
+    /// The sender of the message that is being received, and the shard that it has come from.
+    pub(crate) message_source: Option<(Sender, ShardId)>,
     transfer_timeouts: TransferTimeouts,
 }
 
@@ -86,6 +88,7 @@ impl Channels {
             backlogs: Backlogs::default(),
             ready_peers: VecDeque::new(),
             producer: HolderId::KERNEL,
+            message_source: None,
             transfer_timeouts: TransferTimeouts::default(),
         }
     }

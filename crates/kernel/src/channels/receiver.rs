@@ -113,6 +113,7 @@ impl Kernel {
         self.channels.set_producer(HolderId::KERNEL);
         let mut decider = HolderId::KERNEL;
         for item in items {
+            self.channels.message_source = item.get_message().map(|message| (message.sender, peer));
             match task_owner.filter(|_| item.get_message().is_some()) {
                 Some(owner) => {
                     self.bypass_inbox(owner, |kernel| {
@@ -123,6 +124,7 @@ impl Kernel {
                 None => self.receive_item(peer, item, &mut decider),
             }
         }
+        self.channels.message_source = None;
     }
 
     /// `decider` is what the last [`Item::Decider`] of the segment has named.

@@ -17,7 +17,7 @@ use crate::{
     storage::{
         Key, KeyRange,
         rows::{Referent, Sweep, SweepPhase},
-        schema::{DependencyKey, EntryKey, PromiseKey, SweepKey},
+        schema::{DependencyKey, EntryKey, SweepKey},
     },
 };
 
@@ -116,10 +116,8 @@ impl Kernel {
             return TaskState::Idle;
         }
         let sender = self.get_sender(component);
-        let (messages, is_last) = self.take_pipelined_messages(promise, sender);
-        if is_last
-            || self.store.get(PromiseKey(promise)).is_none_or(|row| row.messages.start >= end)
-        {
+        let (messages, is_last) = self.take_pipelined_messages(promise, sender, end);
+        if is_last {
             self.remove_dependent(sender, promise, Dependent::Message(end - 1));
         }
         for message in messages {

@@ -19,11 +19,14 @@ use super::{
 use crate::{
     Kernel,
     identity::HolderId,
+    scheduler::{Task, TaskKind, WorkClass},
     storage::routes::{Route, RouteState},
 };
 
 /// Bounds the time for which the component's later admin requests wait, while it keeps running.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A component that keeps freeing collections is stopped all the same, once its preparation has this long left.
+const GARBAGE_TIMEOUT_MARGIN: Duration = Duration::from_secs(5);
 /// A longer `max_pause` is for the transfer of the rows, and not for an unavailable shard.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(5);
 /// Separates the offers to a destination that is compiling.
@@ -344,6 +347,9 @@ impl Kernel {
         if let Some(subject) = self.find_export_obstacle(component) {
             return wait_for(true, subject);
         }
+        if self.now.monotonic + GARBAGE_TIMEOUT_MARGIN < departure.deadline {
+            self.check_garbage(component)?;
+        }
         let mut peers = self.list_unacknowledging_peers(component, departure)?;
         peers.extend(self.list_tree_children(id).into_iter().chain([id.shard, destination]));
 
@@ -385,7 +391,21 @@ impl Kernel {
         let has_settlements = self.settlements.has_groups(component)
             || self.forwarding.get_first_promise(sender).is_some();
         wait_for(has_settlements, "the waiters of the component's results")?;
-        self.find_export_obstacle(component).map_or(Ok(()), |subject| wait_for(true, subject))
+        self.find_export_obstacle(component).map_or(Ok(()), |subject| wait_for(true, subject))?;
+        self.check_garbage(component)
+    }
+
+    fn check_garbage(&mut self, component: HolderId) -> Result<(), Obstacle> {
+        let has_garbage = self.garbage.may_have_elements(component);
+        if has_garbage {
+            self.wake_task(Task::for_shard(TaskKind::Garbage, WorkClass::Foreground));
+        }
+        wait_for(has_garbage, "the deletion of a collection")
+    }
+
+    /// Whether a move waits for the garbage queue, which is then foreground work.
+    pub(crate) fn is_garbage_awaited(&self) -> bool {
+        self.moves.departures.keys().any(|component| self.garbage.may_have_elements(*component))
     }
 
     fn export_component(&mut self, component: HolderId, departure: Departure) {

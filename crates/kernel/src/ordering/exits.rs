@@ -51,11 +51,7 @@ impl Kernel {
         promise: PromiseId,
         dependent: Dependent,
     ) {
-        // The export of another component can give a later index to a message that has yet to be exported itself.
-        let component = owner.to_holder(self.shard);
-        if self.find_local_component(owner).is_none() && !self.is_exporting(component) {
-            return;
-        }
+        let Some(component) = self.find_local_component(owner) else { return };
         let ends = self.store.get_slot(DependencyKey(component, promise)).get_or_insert_default();
         let (end, value) = ends.select_end(dependent);
         *end = value.max(*end);

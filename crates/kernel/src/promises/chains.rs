@@ -68,7 +68,7 @@ impl Kernel {
     /// Returns whether the first message of the settled `queue` has advanced along a long chain, and stays queued.
     pub(super) fn advance_queued_message(&mut self, queue: PromiseId) -> bool {
         let key = PipelinedKey(queue, self.store.get_promise(queue).messages.start);
-        let message = self.store.get(key.clone()).expect("message queue is dense");
+        let message = self.store.get(key.clone()).expect("a queue begins with a message");
         let (sender, target) = (message.sender, message.target);
         let Some(chain) = self.find_long_chain(sender, target, Some(queue)) else { return false };
         self.store.add_cost(FORWARD_COST_NS * chain.len() as u64);

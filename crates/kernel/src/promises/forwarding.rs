@@ -19,7 +19,8 @@ use crate::{
     ordering::{exits::Dependent, locations::Location},
     quota::get_message_charge,
     storage::{
-        rows::{Promise, SenderEnds, push_index},
+        KeyRange,
+        rows::{Promise, QueueBounds, SenderEnds, push_index},
         schema::{PipelinedKey, PipelinedSendersKey, PromiseKey},
     },
 };
@@ -28,6 +29,7 @@ use crate::{
 const MAX_UNINDEXED_MESSAGE_COUNT: u64 = 16;
 /// A message that would join a backlog first forwards this many, so no sender can make one grow.
 const FORWARDED_COUNT_PER_SEND: usize = 2;
+const REMOVAL_PAGE_LENGTH: usize = 128;
 
 /// Volatile: a new leader derives it from the queued settlements.
 #[derive(Default)]
@@ -38,6 +40,8 @@ pub struct Forwarding {
     message_ends: FxHashMap<(Sender, PromiseId), u64>,
     /// How many elements of a backlog forward to each component. `None` may be any. No count is 0.
     target_counts: FxHashMap<(Sender, Option<ComponentId>), usize>,
+    /// The index up to which a sender's messages have been removed from the queue of an unsettled promise.
+    removal_cursors: FxHashMap<(Sender, PromiseId), u64>,
 }
 
 impl Forwarding {
@@ -126,20 +130,18 @@ impl Kernel {
         self.store.insert(PipelinedKey(promise, index), message);
     }
 
-    fn get_queued_sender(&mut self, promise: PromiseId, index: u64) -> Sender {
-        self.store.get(PipelinedKey(promise, index)).expect("message queue is dense").sender
-    }
-
     fn read_sender_ends(&mut self, promise: PromiseId) -> SenderEnds {
         let mut ends = SenderEnds::new();
         for index in self.store.get_promise(promise).messages.clone() {
-            ends.insert(self.get_queued_sender(promise, index), index + 1);
+            let message = self.store.get(PipelinedKey(promise, index));
+            ends.extend(message.map(|message| (message.sender, index + 1)));
         }
         ends
     }
 
     /// Adds the settled `promise` to the backlog of each sender that it has messages to forward for.
     pub(super) fn begin_forwarding(&mut self, promise: PromiseId) {
+        self.forwarding.removal_cursors.retain(|key, _| key.1 != promise);
         let row = self.store.get_promise(promise);
         if row.messages.is_empty() || !matches!(row.outcome, Some(Ok(_))) {
             return;
@@ -160,7 +162,8 @@ impl Kernel {
     pub(crate) fn forward_next_message(&mut self, mut promise: PromiseId) {
         loop {
             let index = self.store.get_promise(promise).messages.start;
-            let sender = self.get_queued_sender(promise, index);
+            let message = self.store.get(PipelinedKey(promise, index));
+            let sender = message.expect("a queue begins with a message").sender;
             let is_ordered = self.forwarding.message_ends.contains_key(&(sender, promise));
             match self.forwarding.get_first_promise(sender) {
                 Some(first) if is_ordered && first != promise => promise = first,
@@ -181,42 +184,76 @@ impl Kernel {
         self.remove_dependent(sender, promise, Dependent::Message(index));
     }
 
-    /// Removes the first message of the unsettled `promise` if it is from `sender`. Otherwise removes all messages of
-    /// `sender`, and also returns true. The queue is dense, so the other messages then get new indexes.
+    /// Reads one more page of the queue of the unsettled `promise`, and removes the messages of `sender`, whose last one
+    /// precedes the index `end`. Also returns whether that was the last page.
     pub(crate) fn take_pipelined_messages(
         &mut self,
         promise: PromiseId,
         sender: Sender,
+        end: u64,
     ) -> (Vec<Message>, bool) {
-        let indexes = self.store.get_promise(promise).messages.clone();
-        if self.get_queued_sender(promise, indexes.start) == sender {
-            return (vec![*self.pop_queued_message(promise)], false);
-        }
+        let cursor = self.forwarding.removal_cursors.remove(&(sender, promise)).unwrap_or(0);
+        let start = self.store.get_promise(promise).messages.start.max(cursor).min(end);
+        let page_end = end.min(start + REMOVAL_PAGE_LENGTH as u64);
+        let mut range =
+            KeyRange::from_bounds::<PipelinedKey>((promise, start), (promise, page_end));
+        let page = self.store.scan_bounded_page::<PipelinedKey>(&mut range, REMOVAL_PAGE_LENGTH);
+        let cursor = match range.is_empty() {
+            true => page_end,
+            false => page.last().map_or(start + 1, |(key, _)| key.1 + 1),
+        };
         let mut messages = Vec::new();
-        for index in indexes {
-            let message = self.pop_queued_message(promise);
-            let other_sender = message.sender;
-            if other_sender == sender {
+        for (key @ PipelinedKey(_, index), message) in page {
+            if message.sender == sender {
+                self.store.delete(key);
+                self.record_removed_message(promise, index, &message);
                 messages.push(*message);
-            } else {
-                self.append_message(promise, message);
-                self.remove_dependent(other_sender, promise, Dependent::Message(index));
             }
         }
-        (messages, true)
+        if cursor < end {
+            self.forwarding.removal_cursors.insert((sender, promise), cursor);
+        }
+        (messages, cursor >= end)
+    }
+
+    /// The row of `message`, at `index` in the queue of `promise`, has been deleted. Unless it was the first, that leaves
+    /// a gap, and `promise` must be unsettled.
+    fn record_removed_message(&mut self, promise: PromiseId, index: u64, message: &Message) {
+        self.remove_charge(get_message_charge(message));
+        self.store.count_copy(message.arguments.estimate_size());
+        let mut messages = self.store.get_promise(promise).messages.clone();
+        let is_indexed = messages.end > MAX_UNINDEXED_MESSAGE_COUNT;
+        if index == messages.start {
+            messages.start = self.find_queued_index(promise, index + 1..messages.end);
+            self.get_promise_mut(promise).messages.start = messages.start;
+            if messages.is_empty() && is_indexed {
+                self.store.delete(PipelinedSendersKey(promise));
+            }
+        } else if is_indexed
+            && let Some(ends) = self.store.get_mut(PipelinedSendersKey(promise))
+            && ends.get(&message.sender) == Some(&(index + 1))
+        {
+            ends.remove(&message.sender);
+        }
+    }
+
+    /// The first of `indexes` at which `promise` has a message, or else their end.
+    fn find_queued_index(&mut self, promise: PromiseId, indexes: QueueBounds) -> u64 {
+        if indexes.is_empty() || self.store.get(PipelinedKey(promise, indexes.start)).is_some() {
+            return indexes.start;
+        }
+        let (start, end) = ((promise, indexes.start), (promise, indexes.end));
+        let mut range = KeyRange::from_bounds::<PipelinedKey>(start, end);
+        let next = self.store.scan_page::<PipelinedKey>(&mut range, 1).pop();
+        next.map_or(indexes.end, |(key, _)| key.1)
     }
 
     fn pop_queued_message(&mut self, promise: PromiseId) -> Box<Message> {
-        let messages = &mut self.get_promise_mut(promise).messages;
-        let index = messages.next().expect("promise has a message");
-        if messages.is_empty() && messages.end > MAX_UNINDEXED_MESSAGE_COUNT {
-            self.store.delete(PipelinedSendersKey(promise));
-        }
+        let index = self.store.get_promise(promise).messages.start;
         let message = self.store.remove(PipelinedKey(promise, index));
-        let message = message.expect("message queue is dense");
-        self.remove_charge(get_message_charge(&message));
-        self.store.count_copy(message.arguments.estimate_size());
-        let (sender, Forwarding { backlogs, message_ends, target_counts }) =
+        let message = message.expect("a queue begins with a message");
+        self.record_removed_message(promise, index, &message);
+        let (sender, Forwarding { backlogs, message_ends, target_counts, .. }) =
             (message.sender, &mut self.forwarding);
         if message_ends.get(&(sender, promise)) == Some(&(index + 1)) {
             message_ends.remove(&(sender, promise));

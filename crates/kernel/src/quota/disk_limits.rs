@@ -106,7 +106,7 @@ impl Kernel {
     /// Tells the shard of `sender` if its rows in this shard exceed the quota here.
     pub(crate) fn enforce_remote_quota(&mut self, sender: Sender) {
         if self.find_exceeded_quota(sender).is_some() {
-            self.send_remote_quota(self.get_sender_location(sender), sender);
+            self.send_remote_quota(self.get_signal_destination(sender), sender);
         }
     }
 

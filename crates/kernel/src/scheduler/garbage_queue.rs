@@ -82,8 +82,8 @@ impl Kernel {
 
     pub(crate) fn wake_garbage_task(&mut self) {
         if self.garbage.unexamined_count > 0 {
-            let is_backlogged = self.is_garbage_backlogged();
-            let class = if is_backlogged { WorkClass::Foreground } else { WorkClass::Garbage };
+            let is_urgent = self.is_garbage_backlogged() || self.is_garbage_awaited();
+            let class = if is_urgent { WorkClass::Foreground } else { WorkClass::Garbage };
             self.wake_task(Task::for_shard(TaskKind::Garbage, class));
         }
     }

@@ -224,7 +224,7 @@ define_tables! {
     13 Lazy Stays Deleted promises: PromiseKey(promise: PromiseId) => Promise;
     /// A promise's subscribers after the first.
     14 Lazy Adjusted Deleted subscribers: SubscriberKey(promise: PromiseId, index: u64) => Subscriber;
-    /// Messages sent to a promise from this shard.
+    /// Messages sent to a promise from this shard. The move of a sender leaves gaps after the first.
     15 Lazy Translated Deleted pipelined_messages: PipelinedKey(promise: PromiseId, index: u64) => Box<Message>;
     /// One past the index of each sender's last message to a promise. Absent for a short queue.
     100 Lazy Adjusted Deleted pipelined_senders: PipelinedSendersKey(promise: PromiseId) => SenderEnds;

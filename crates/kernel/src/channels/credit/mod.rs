@@ -384,7 +384,7 @@ impl Kernel {
     fn report_queue_size(&mut self, sender: Sender, sink: Sink, size: QueueSize) {
         match self.find_local_sender(sender) {
             Some(holder) => self.receive_queue_size(holder, sink, size),
-            None => self.send_queue_size(self.get_sender_location(sender), sender, sink, size),
+            None => self.send_queue_size(self.get_signal_destination(sender), sender, sink, size),
         }
     }
 

@@ -73,7 +73,6 @@ impl Kernel {
         promise: PromiseId,
         end: u64,
     ) -> bool {
-        let sender = self.get_sender(exporter.component);
         loop {
             let row = self.store.get(PromiseKey(promise));
             let Some(row) = row.filter(|row| row.messages.start < end.min(row.messages.end)) else {
@@ -83,7 +82,8 @@ impl Kernel {
                 self.send_page(&mut exporter.buffer);
                 self.forward_next_message(promise);
             } else {
-                let (messages, is_last) = self.take_pipelined_messages(promise, sender);
+                let sender = self.get_sender(exporter.component);
+                let (messages, is_last) = self.take_pipelined_messages(promise, sender, end);
                 for message in messages {
                     self.append_row(&mut exporter.buffer, Row::PipelinedMessage(Box::new(message)));
                 }

@@ -224,10 +224,8 @@ impl Kernel {
             Some("the clean-up after its last upgrade")
         } else if !self.count_dependencies(component) {
             Some("the count of the promises that it follows or has sent to")
-        } else if !self.count_outcomes(component) {
-            Some("the count of its settled promises")
         } else {
-            self.garbage.may_have_elements(component).then_some("the deletion of a collection")
+            (!self.count_outcomes(component)).then_some("the count of its settled promises")
         }
     }
 }

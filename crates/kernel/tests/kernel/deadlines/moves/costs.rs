@@ -177,3 +177,63 @@ fn expected_failure_of_termination_whose_waiters_have_moved() {
         "moved waiters multiply the items of a termination: {moved_count} against {unmoved_count}"
     );
 }
+
+/// The mover's message is the second of a promise's queue, and has a neighbour's messages around it.
+#[test]
+fn move_leaves_the_messages_of_other_senders_in_their_places() {
+    let write_counts = [20, 900].map(|length| {
+        let mut scenario = Scenario::for_moves(3);
+        let [mover, neighbour, decider] = [2, 2, 2].map(|shard| scenario.spawn_peer(shard));
+        let promise = scenario.create_promise(decider.root);
+        let sends = [
+            (neighbour, 0..1),
+            (mover, RESULT..RESULT + 2),
+            (neighbour, 1..length),
+            (mover, RESULT + 2..RESULT + 3),
+        ];
+        for (sender, labels) in sends {
+            scenario.call(sender.root, "send", (promise, labels));
+        }
+        scenario.client.run_until_idle();
+        let previous_count = scenario.client.traffic.write_count;
+        scenario.client.move_component(mover.admin, 3).unwrap();
+        let write_count = scenario.client.traffic.write_count - previous_count;
+        scenario.client.audit_state();
+        scenario.call(decider.root, "resolve", scenario.escrow.root);
+        let labels: (Vec<_>, Vec<_>) =
+            scenario.read_labels().into_iter().partition(|label| *label < RESULT);
+        assert_eq!(labels, (Vec::from_iter(0..length), Vec::from_iter(RESULT..RESULT + 3)));
+        // The mover has no backlog left in its former host.
+        scenario.client.move_component(mover.admin, 2).unwrap();
+        scenario.client.move_component(mover.admin, 3).unwrap();
+        assert_eq!(
+            ["pipelined_messages", "pipelined_senders"].map(|table| scenario.count_rows(table)),
+            [0, 0]
+        );
+        write_count
+    });
+    assert!(write_counts[1] < write_counts[0] + 50, "write_counts={write_counts:?}");
+}
+
+#[test]
+fn credit_slows_a_moved_sender_whose_home_is_unreachable() {
+    let queue_lengths = [false, true].map(|has_outage| {
+        let config = KernelConfig { flow_credit_bytes: 50_000, ..Default::default() };
+        let mut client = Client::with_config(4, config);
+        let [sender, receiver] = [2, 4].map(|shard| client.spawn_service(shard));
+        client.move_component(sender.admin, 3).unwrap();
+        client.call_method::<()>(receiver.admin, SUSPEND, ());
+        client.run_until_idle_for(TREE_IDLE_TIME);
+        let links = [1, 3, 4].into_iter().flat_map(|shard| [(shard, 2), (2, shard)]);
+        client.broken_links.extend(links.filter(|_| has_outage));
+        for _ in 0..300 {
+            client.submit_command(create_call(sender.root, "flood", (receiver.root, 20)));
+            client.run_for(5 * ROUND_TIME);
+        }
+        client.get_statistics(4).queued_event_count
+    });
+    assert!(
+        (1..2000).contains(&queue_lengths[0]) && queue_lengths[1] <= queue_lengths[0],
+        "{queue_lengths:?}"
+    );
+}

@@ -1,0 +1,15 @@
+# An outage of its home turned off a moved sender's credit
+
+**Found by** a model acting as tester, on real processes.
+
+**Symptom.** A moved component kept sending to a suspended one while its home was down. The queue grew at the sender's rate, until the receiver's node exited with a full disk.
+
+**Cause.** The receiver's shard has no route for a mere sender, so it reported the queue's size, and the exceeded disk quota, to the home.
+
+**Fix.** A signal that an arriving message causes returns to the shard that the message came from. If the sender has moved on since, its next message causes another.
+
+**Still through the home,** by reading: changes of storage charges, which are durable and only arrive late, and the credit for spawns and for large results to a client.
+
+**Test.** `credit_slows_a_moved_sender_whose_home_is_unreachable`. It failed with the fix disabled. The signal of the disk quota takes the same path, and has no test of its own.
+
+**Cost.** None.
