@@ -1,5 +1,7 @@
 # Scheduled cuts
 
+[Cuts without clocks](cuts-without-clocks.md) have since replaced this design, which gave wrong cuts when a clock was slow.
+
 ## Problem
 
 A [cut](backup.md) held every shard's responses until all shards had captured, because clients carry causes between shards. Once every 2 s, that makes

@@ -1,10 +1,5 @@
-# test: fail
-# test: fail --pause
-# known issue: Lost data and wrong answers
-# trigger: A leader's monotonic clock is 1% slow, or pauses, during a backup
-# effect: Cuts hold effects without their causes, and verify.
-# avoid: Use machines whose clocks neither drift nor pause.
-"""One leader's monotonic clock is 1% slow, and a cut holds a client's deposit without the withdrawal that preceded it.
+# test: pass
+"""One leader's monotonic clock is 1% slow. No cut may hold a client's deposit without the withdrawal that preceded it.
 
 With `--pause` the clock instead stops for 30 ms every 3 s. `--drift-ppm N` sets another rate. The backup's link delays
 each direction by 2 to 60 ms; `--no-jitter` removes that. One client calls `withdrawals` and then `deposits`, which

@@ -14,7 +14,7 @@ use crate::{
     archive::Header,
     clock::get_unix_time_us,
     cut::{
-        AttemptError, Cut, CutPlan, LeaderClocks, check_restore, is_transient, list_groups,
+        AttemptError, Cut, CutPlan, check_restore, is_transient, list_groups,
         read_outline,
     },
     images::{CaptureLost, ImageReader},
@@ -41,10 +41,9 @@ pub async fn capture_cluster<S: ChunkSink>(
     create_sink: impl Fn(Header) -> Result<S>,
 ) -> Result<S> {
     cluster.record_action(action).await?;
-    let clocks = LeaderClocks::new();
     let (mut attempt_count, mut tolerance_deadline) = (1, None);
     loop {
-        match attempt_capture(cluster, &clocks, stale_shards, attempt_count - 1, &create_sink).await
+        match attempt_capture(cluster, stale_shards, &create_sink).await
         {
             Err(error)
                 if error.is::<CaptureLost>()
@@ -75,9 +74,7 @@ pub async fn list_shards(cluster: Cluster<'_>) -> Result<BTreeSet<ShardId>> {
 
 async fn attempt_capture<S: ChunkSink>(
     cluster: Cluster<'_>,
-    clocks: &LeaderClocks,
     stale_shards: &BTreeSet<ShardId>,
-    failure_count: u32,
     create_sink: impl Fn(Header) -> Result<S>,
 ) -> Result<S> {
     let unix_time_us = get_unix_time_us();
@@ -87,8 +84,8 @@ async fn attempt_capture<S: ChunkSink>(
     let mut sink = create_sink(Header { unix_time_us, shards: shards.clone(), generations })?;
     let (mut cut, image_groups) = (Cut::new(cluster), &list_groups(shards));
     let read_groups = async {
-        let plan = CutPlan { shards, image_groups, stale_shards, failure_count };
-        let (header, _) = cut.capture_groups(clocks, &plan).await?;
+        let plan = CutPlan { shards, image_groups, stale_shards, obeys_throttle: false };
+        let (header, _) = cut.capture_groups(&plan).await?;
         ensure!(header.generations == outline.generations, AttemptError::OutlineChanged);
         let reader = ImageReader::new(&cut);
         let mut chunks = reader.stream_chunks(image_groups);
@@ -102,6 +99,6 @@ async fn attempt_capture<S: ChunkSink>(
         Ok(())
     };
     let result = read_groups.await;
-    cut.release_images(image_groups).await;
+    cut.release_groups().await;
     result.map(|()| sink)
 }

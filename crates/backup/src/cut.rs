@@ -1,7 +1,14 @@
-//! Schedules one consistent cut of all groups. See `journal/design/scheduled-cuts.md`.
+//! Takes one consistent cut of all groups. See `journal/design/cuts-without-clocks.md`.
+//!
+//! Invariant: every group captures before any group releases a response that its capture lacks.
+//! Only the order of messages proves that: `Resume` is sent after every answer to `Hold`, and
+//! succeeds only at a leader that has held its responses since its capture.
+//!
+//! Trace: shard A captures, and a withdrawal commits there. Shard B stalls, captures and answers
+//! `Hold`. Only then does A get `Resume` and answer the withdrawal, so B's capture lacks the
+//! client's deposit. If B stalls for too long, A answers the withdrawal earlier and refuses `Resume`.
 
 use std::{
-    cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -15,26 +22,20 @@ use vatwork_kernel::{CutChecker, CutError};
 use vatwork_types::{
     ShardId,
     backup::{
-        BackupRequest, BackupResponse, CutId, CutStep, CutWindow, GroupCapture, MAX_HOLD_DURATION,
+        BackupRequest, BackupResponse, CutId, CutStatus, CutStep, GroupCapture, MAX_HOLD_DURATION,
         decode_chunk,
     },
-    clock_offsets::ClockOffsets,
     format::FormatVersion,
     request::RequestError,
 };
 
 use crate::{Cluster, archive::Header, clock::get_unix_time_us, cluster::check_cluster_version};
 
-/// The most by which NTP changes a clock's rate. A larger drift fails cuts once it shows.
-const MAX_DRIFT_PPM: u32 = 500;
-/// One round trip may have met a stall, which would lengthen the hold.
-const MIN_SAMPLE_COUNT: u32 = 3;
-const CLOCK_TIMEOUT: Duration = Duration::from_secs(60);
-/// How far ahead a cut is scheduled, beyond a round trip. It outlasts a noisy machine's usual stalls.
-const LEAD_TIME: Duration = Duration::from_millis(300);
-const MAX_LEAD_TIME: Duration = Duration::from_secs(2);
-/// A longer lead time does not avoid a change of leader, so it grows only after this many failures.
-const MAX_QUICK_FAILURE_COUNT: u32 = 6;
+/// A hold lasts until the slowest leader has answered, so it is postponed while one takes this much
+/// longer than the median.
+const MAX_EXCESS_LATENCY: Duration = Duration::from_millis(10);
+/// How often an attempt asks for the leaders' status before it holds regardless of their latency.
+const MAX_STATUS_ROUND_COUNT: u32 = 5;
 /// An image that is not released by then expires instead.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -43,10 +44,6 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) enum AttemptError {
     #[error("a shard was added or abandoned, or a restore ran, during the capture")]
     OutlineChanged,
-    #[error(
-        "the clock of the leader of shard={0}, or of this machine, stopped or changed its rate"
-    )]
-    ClockChanged(ShardId),
     #[error(
         "a round trip to the leader of shard={0} takes more than {MAX_HOLD_DURATION:?}; run the \
          command nearer to the cluster"
@@ -57,11 +54,11 @@ pub(crate) enum AttemptError {
     )]
     MissingEntries(ShardId),
     #[error(
-        "cuts are spaced out, because each holds responses for one round trip, here {0} ms, and a \
-         backup token may hold them for 31 ms in every 2 s; use an operator token, or run the \
-         command nearer to the cluster"
+        "cuts are spaced out, here by {0:?}, because each holds responses for a round trip to the \
+         slowest leader, and a backup token may hold them for 31 ms in every 2 s; use an operator \
+         token, or run the command nearer to the cluster"
     )]
-    Throttled(u128),
+    Throttled(Duration),
 }
 
 /// A restore, a replacement or a forced recovery is unfinished.
@@ -108,74 +105,14 @@ pub(crate) fn list_groups(shards: &BTreeSet<ShardId>) -> BTreeSet<ShardId> {
     shards | &BTreeSet::from([ShardId::CONTROL])
 }
 
-/// What is known of the leaders' clocks. It outlasts a cut, so that the next needs no round trip.
-pub(crate) struct LeaderClocks {
-    origin: Instant,
-    offsets: RefCell<ClockOffsets>,
-    /// The process that has last led each group.
-    boot_ids: RefCell<BTreeMap<ShardId, u64>>,
-    /// Until then some leader may refuse a cut, because of the token's earlier holds.
-    pub throttle_end_time: Cell<Instant>,
-}
-
-impl LeaderClocks {
-    pub fn new() -> Self {
-        let offsets = RefCell::new(ClockOffsets::new(MAX_DRIFT_PPM));
-        let origin = Instant::now();
-        Self { origin, offsets, boot_ids: RefCell::default(), throttle_end_time: Cell::new(origin) }
-    }
-
-    /// Also returns false if the response is a reading that contradicts earlier ones.
-    async fn send_request(
-        &self,
-        cluster: Cluster<'_>,
-        shard: ShardId,
-        request: BackupRequest,
-    ) -> Result<(Option<BackupResponse>, bool)> {
-        let send_time = self.origin.elapsed();
-        let response = cluster.send_request(shard, request).await?;
-        let Some(BackupResponse::Clock(reading)) = response else { return Ok((response, true)) };
-        self.boot_ids.borrow_mut().insert(shard, reading.boot_id);
-        let receive_time = self.origin.elapsed();
-        let end_time = Instant::now() + Duration::from_millis(reading.throttle_ms.into());
-        self.throttle_end_time.update(|time| time.max(end_time));
-        Ok((response, self.offsets.borrow_mut().add_sample(send_time, reading, receive_time)))
-    }
-
-    pub async fn read_clock(&self, cluster: Cluster<'_>, shard: ShardId) -> Result<()> {
-        let request = BackupRequest::Cut(CutId(0), CutStep::ReadClock);
-        match self.send_request(cluster, shard, request).await? {
-            (Some(BackupResponse::Clock(_)), _) => Ok(()),
-            (response, _) => Err(Error::from_unexpected_response(response).into()),
-        }
-    }
-
-    /// Of the most distant leader.
-    pub fn estimate_round_trip_time(&self) -> Duration {
-        let (offsets, now) = (self.offsets.borrow(), self.origin.elapsed());
-        let boot_ids = self.boot_ids.borrow();
-        let windows = boot_ids.values().filter_map(|&boot_id| offsets.find_window(boot_id, now));
-        windows.map(CutWindow::get_duration).max().unwrap_or_default()
-    }
-
-    /// The request for a capture must reach every leader within this time.
-    fn choose_lead_time(&self, failure_count: u32) -> Duration {
-        let factor = 1 + failure_count.saturating_sub(MAX_QUICK_FAILURE_COUNT);
-        (self.estimate_round_trip_time() + LEAD_TIME.saturating_mul(factor)).min(MAX_LEAD_TIME)
-    }
-
-    /// Returns the process that is believed to lead `shard`, once its clock has enough samples.
-    async fn sample_clock(&self, cluster: Cluster<'_>, shard: ShardId) -> Result<u64> {
-        for _ in 0..4 * MIN_SAMPLE_COUNT {
-            let boot_id = self.boot_ids.borrow().get(&shard).copied();
-            if let Some(boot_id) = boot_id
-                && self.offsets.borrow().get_sample_count(boot_id) >= MIN_SAMPLE_COUNT
-            {
-                return Ok(boot_id);
-            }
-            self.read_clock(cluster, shard).await?;
-        }
-        bail!(AttemptError::ClockChanged(shard))
+pub(crate) async fn read_status(
+    cluster: Cluster<'_>,
+    shard: ShardId,
+    id: CutId,
+) -> Result<CutStatus> {
+    match cluster.send_request(shard, BackupRequest::Cut(id, CutStep::GetStatus)).await? {
+        Some(BackupResponse::Status(status)) => Ok(status),
+        response => Err(Error::from_unexpected_response(response).into()),
     }
 }
 
@@ -184,58 +121,46 @@ pub(crate) struct CutPlan<'a> {
     pub image_groups: &'a BTreeSet<ShardId>,
     /// The cut need not be consistent for these.
     pub stale_shards: &'a BTreeSet<ShardId>,
-    /// How many attempts in succession have failed.
-    pub failure_count: u32,
+    /// Fails with [`AttemptError::Throttled`] before a leader would have to refuse the token.
+    pub obeys_throttle: bool,
 }
 
-/// One attempt. Unless it has no image, [`Self::release_images`] must follow.
+/// One attempt. [`Self::release_groups`] must follow.
 pub(crate) struct Cut<'a> {
     pub cluster: Cluster<'a>,
     pub id: CutId,
     pub captures: BTreeMap<ShardId, GroupCapture>,
+    /// The groups that may be prepared, be holding or have an image.
+    unreleased_groups: BTreeSet<ShardId>,
 }
 
 impl<'a> Cut<'a> {
     pub fn new(cluster: Cluster<'a>) -> Self {
-        Self { cluster, id: CutId(rand::random()), captures: BTreeMap::new() }
+        let (captures, unreleased_groups) = Default::default();
+        Self { cluster, id: CutId(rand::random()), captures, unreleased_groups }
     }
 
     /// Succeeds only if the captures are consistent. The header has the instant of the cut.
-    pub async fn capture_groups(
-        &mut self,
-        clocks: &LeaderClocks,
-        plan: &CutPlan<'_>,
-    ) -> Result<(Header, ClusterOutline)> {
+    pub async fn capture_groups(&mut self, plan: &CutPlan<'_>) -> Result<(Header, ClusterOutline)> {
         let groups = list_groups(plan.shards);
-        let expiry_time = clocks.origin.elapsed().saturating_sub(CLOCK_TIMEOUT);
-        clocks.offsets.borrow_mut().discard_clocks_before(expiry_time);
-        try_join_all(groups.iter().map(async |&shard| {
-            if plan.image_groups.contains(&shard) {
-                self.run_step(shard, CutStep::Prepare).await?;
+        self.prepare_groups(&groups, plan).await?;
+        let unix_time_us = get_unix_time_us();
+        let positions = try_join_all(groups.iter().map(async |&shard| {
+            match self.run_step(shard, CutStep::Hold).await? {
+                Some(BackupResponse::Holding(position)) => anyhow::Ok((shard, position)),
+                response => Err(Error::from_unexpected_response(response).into()),
             }
-            clocks.sample_clock(self.cluster, shard).await
         }))
         .await?;
-
-        let lead_time = clocks.choose_lead_time(plan.failure_count);
-        let time = clocks.origin.elapsed() + lead_time;
-        let unix_time_us = get_unix_time_us() + lead_time.as_micros() as u64;
-        let captures = RefCell::new(BTreeMap::new());
-        let result = try_join_all(groups.iter().map(async |&shard| {
-            let has_image = plan.image_groups.contains(&shard);
-            let (capture, boot_id) = self.capture_group(clocks, shard, time, has_image).await?;
-            let check = BackupRequest::CapturedCut(capture.holder, self.id, CutStep::ReadClock);
-            captures.borrow_mut().insert(shard, capture);
-            match clocks.send_request(self.cluster, shard, check).await? {
-                (Some(BackupResponse::Clock(reading)), true) if reading.boot_id == boot_id => {
-                    Ok(())
-                }
-                _ => bail!(AttemptError::ClockChanged(shard)),
+        let captures = try_join_all(positions.into_iter().map(async |(shard, position)| {
+            match self.run_step(shard, CutStep::Resume(position)).await? {
+                Some(BackupResponse::Captured(capture)) => anyhow::Ok((shard, *capture)),
+                response => Err(Error::from_unexpected_response(response).into()),
             }
         }))
-        .await;
-        self.captures = captures.into_inner();
-        result?;
+        .await?;
+        self.captures.extend(captures);
+        self.unreleased_groups.clone_from(plan.image_groups);
 
         let outline = decode_outline(&self.captures[&ShardId::CONTROL])?;
         check_restore(&outline)?;
@@ -245,29 +170,43 @@ impl<'a> Cut<'a> {
         Ok((Header { unix_time_us, shards, generations }, outline))
     }
 
-    /// Follows changes of leader until `time`. Also returns the boot ID of the last leader.
-    async fn capture_group(
-        &self,
-        clocks: &LeaderClocks,
-        shard: ShardId,
-        time: Duration,
-        has_image: bool,
-    ) -> Result<(GroupCapture, u64)> {
-        loop {
-            let boot_id = clocks.sample_clock(self.cluster, shard).await?;
-            let window = clocks.offsets.borrow().find_window(boot_id, time);
-            let is_short = window.is_some_and(|window| window.get_duration() <= MAX_HOLD_DURATION);
-            ensure!(is_short, AttemptError::DistantLeader(shard));
-            let request = BackupRequest::Cut(self.id, CutStep::Capture { window, has_image });
-            match clocks.send_request(self.cluster, shard, request).await?.0 {
-                Some(BackupResponse::Captured(capture)) => return Ok((*capture, boot_id)),
-                Some(BackupResponse::Clock(_)) if has_image => {
-                    self.run_step(shard, CutStep::Prepare).await?;
-                }
-                Some(BackupResponse::Clock(_)) => {}
-                response => return Err(Error::from_unexpected_response(response).into()),
+    /// Follows changes of leader, and waits out stalls, while no group holds a response.
+    async fn prepare_groups(
+        &mut self,
+        groups: &BTreeSet<ShardId>,
+        plan: &CutPlan<'_>,
+    ) -> Result<()> {
+        for round in 1..=MAX_STATUS_ROUND_COUNT {
+            let start_time = Instant::now();
+            let mut answers = try_join_all(groups.iter().map(async |&shard| {
+                let status = read_status(self.cluster, shard, self.id).await?;
+                anyhow::Ok((start_time.elapsed(), shard, status))
+            }))
+            .await?;
+            let throttle_ms = answers.iter().map(|(.., status)| status.throttle_ms).max();
+            if let Some(throttle_ms @ 1..) = throttle_ms.filter(|_| plan.obeys_throttle) {
+                bail!(AttemptError::Throttled(Duration::from_millis(throttle_ms.into())));
             }
+            answers.sort_by_key(|(latency, ..)| *latency);
+            let (max_latency, slowest_shard, _) = answers[answers.len() - 1];
+            let expected_latency = answers[(answers.len() - 1) / 2].0 + MAX_EXCESS_LATENCY;
+            answers.retain(|(.., status)| !status.is_prepared);
+            if answers.is_empty() && max_latency <= expected_latency.min(MAX_HOLD_DURATION) {
+                break;
+            }
+            ensure!(
+                round < MAX_STATUS_ROUND_COUNT || max_latency <= MAX_HOLD_DURATION,
+                AttemptError::DistantLeader(slowest_shard)
+            );
+            self.unreleased_groups.clone_from(groups);
+            try_join_all(answers.iter().map(|&(_, shard, _)| {
+                let has_image = plan.image_groups.contains(&shard);
+                let step = if has_image { CutStep::Prepare } else { CutStep::PrepareWithoutImage };
+                self.run_step(shard, step)
+            }))
+            .await?;
         }
+        Ok(())
     }
 
     fn check_shards(&self, plan: &CutPlan<'_>) -> Result<()> {
@@ -292,8 +231,8 @@ impl<'a> Cut<'a> {
         self.cluster.send_request(shard, request).await
     }
 
-    pub async fn release_images(&self, groups: &BTreeSet<ShardId>) {
-        let releases = groups.iter().map(|&shard| self.run_step(shard, CutStep::Release));
+    pub async fn release_groups(&self) {
+        let releases = self.unreleased_groups.iter().map(|&shard| self.run_step(shard, CutStep::Release));
         let _ = timeout(RELEASE_TIMEOUT, join_all(releases)).await;
     }
 }

@@ -25,7 +25,7 @@ use vatwork_control::ClusterOutline;
 use vatwork_kernel::CutError;
 use vatwork_types::{
     NodeId, ShardId,
-    backup::{BackupRequest, BackupResponse, FEED_TIMEOUT, FeedId, FeedStep, LogPosition},
+    backup::{BackupRequest, BackupResponse, CutId, FEED_TIMEOUT, FeedId, FeedStep, LogPosition},
     request::RequestError,
 };
 
@@ -35,8 +35,8 @@ use crate::{
     capture::ChunkSink,
     cluster::RequestTimeout,
     cut::{
-        AttemptError, Cut, CutPlan, LeaderClocks, UnfinishedRecovery, check_restore, is_transient,
-        list_groups, read_outline,
+        AttemptError, Cut, CutPlan, UnfinishedRecovery, check_restore, is_transient,
+        list_groups, read_outline, read_status,
     },
     images::ImageReader,
 };
@@ -98,7 +98,7 @@ pub fn is_retryable(error: &anyhow::Error) -> bool {
         )
 }
 
-/// Reads the outline, and then the clock of each group's leader.
+/// Reads the outline, and then the status of each group's leader.
 struct Probe<'a> {
     outline: LocalBoxFuture<'a, Result<ClusterOutline>>,
     awaited_groups: Rc<RefCell<BTreeSet<ShardId>>>,
@@ -108,14 +108,12 @@ pub struct ChangeFeed<'a> {
     cluster: Cluster<'a>,
     /// Until a checkpoint has one.
     new_id: FeedId,
-    clocks: Rc<LeaderClocks>,
     /// The shards of the latest cut. `None` after a failure.
     shards: Option<BTreeSet<ShardId>>,
     /// It outlasts an attempt, so that an unavailable group accumulates no requests.
     probe: Option<Probe<'a>>,
     /// The groups whose logs lack the changes since the previous cut.
     truncated_groups: BTreeSet<ShardId>,
-    failure_count: u32,
     next_attempt_time: Instant,
     next_renewal_time: Instant,
 }
@@ -126,11 +124,9 @@ impl<'a> ChangeFeed<'a> {
         Ok(Self {
             cluster,
             new_id: FeedId(rand::random()),
-            clocks: Rc::new(LeaderClocks::new()),
             shards: None,
             probe: None,
             truncated_groups: BTreeSet::new(),
-            failure_count: 0,
             next_attempt_time: Instant::now(),
             next_renewal_time: Instant::now() + RENEWAL_INTERVAL,
         })
@@ -158,11 +154,6 @@ impl<'a> ChangeFeed<'a> {
             Some(shards) => shards,
             None => self.probe_groups(previous).await?,
         };
-        if self.clocks.throttle_end_time.get() > Instant::now() {
-            (self.shards, self.next_attempt_time) =
-                (Some(shards), self.clocks.throttle_end_time.get());
-            bail!(AttemptError::Throttled(self.clocks.estimate_round_trip_time().as_millis()));
-        }
         let mut image_groups = list_groups(&shards);
         image_groups.retain(|shard| {
             self.truncated_groups.contains(shard)
@@ -171,14 +162,18 @@ impl<'a> ChangeFeed<'a> {
         let mut cut = Cut::new(self.cluster);
         let result =
             self.attempt_cut(&mut cut, (&shards, &image_groups), previous, create_sink).await;
-        cut.release_images(&image_groups).await;
+        cut.release_groups().await;
         match &result {
             Ok(_) => {
-                (self.shards, self.failure_count) = (Some(shards), 0);
+                self.shards = Some(shards);
                 self.truncated_groups.clear();
                 self.next_renewal_time = Instant::now() + RENEWAL_INTERVAL;
             }
-            Err(_) => self.failure_count = self.failure_count.saturating_add(1),
+            Err(error) => {
+                if let Some(&AttemptError::Throttled(duration)) = error.downcast_ref() {
+                    self.next_attempt_time = Instant::now() + duration;
+                }
+            }
         }
         result
     }
@@ -191,12 +186,12 @@ impl<'a> ChangeFeed<'a> {
         let cluster = Cluster { request_timeout: FEED_TIMEOUT, ..self.cluster };
         let probe = self.probe.get_or_insert_with(|| {
             let awaited_groups = Rc::new(RefCell::new(BTreeSet::from([ShardId::CONTROL])));
-            let (clocks, groups) = (self.clocks.clone(), awaited_groups.clone());
+            let groups = awaited_groups.clone();
             let outline = async move {
                 let outline = read_outline(cluster).await?;
                 *groups.borrow_mut() = outline.shards.clone();
                 try_join_all(outline.shards.iter().map(async |shard| {
-                    clocks.read_clock(cluster, *shard).await?;
+                    read_status(cluster, *shard, CutId(0)).await?;
                     anyhow::Ok(groups.borrow_mut().remove(shard))
                 }))
                 .await?;
@@ -222,13 +217,13 @@ impl<'a> ChangeFeed<'a> {
         previous: Option<&FeedCheckpoint>,
         create_sink: impl FnOnce(&CutDescription) -> Result<S>,
     ) -> Result<(S, CutDescription)> {
-        let (stale_shards, failure_count) = (&BTreeSet::new(), self.failure_count);
-        let plan = CutPlan { shards, image_groups, stale_shards, failure_count };
+        let plan =
+            CutPlan { shards, image_groups, stale_shards: &BTreeSet::new(), obeys_throttle: true };
         // A rate-limited token may have to wait for each of many images.
         if image_groups.is_empty() {
             cut.cluster.request_timeout = CAPTURE_TIMEOUT;
         }
-        let result = cut.capture_groups(&self.clocks, &plan).await;
+        let result = cut.capture_groups(&plan).await;
         cut.cluster = self.cluster;
         let (header, outline) = result?;
         previous.map_or(Ok(()), |previous| previous.check_cluster(&outline))?;

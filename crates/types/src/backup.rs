@@ -55,27 +55,31 @@ pub struct LogPosition {
     pub marker_index: u64,
 }
 
-/// A reading of the monotonic clock of the process `boot_id`.
+/// Only part of an obsolete response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockReading {
-    pub boot_id: u64,
-    pub time_us: u64,
+    boot_id: u64,
+    time_us: u64,
+    throttle_ms: u32,
+}
+
+/// Only part of a request that is refused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutWindow {
+    boot_id: u64,
+    earliest_us: u64,
+    latest_us: u64,
+}
+
+/// A leader's answer to [`CutStep::GetStatus`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutStatus {
+    pub leader: NodeId,
+    pub is_prepared: bool,
     /// How long the requester's token should wait before its next cut, because of earlier holds.
     pub throttle_ms: u32,
-}
-
-/// An interval on the monotonic clock of the process `boot_id` that contains the instant of a cut.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CutWindow {
-    pub boot_id: u64,
-    pub earliest_us: u64,
-    pub latest_us: u64,
-}
-
-impl CutWindow {
-    pub fn get_duration(self) -> Duration {
-        Duration::from_micros(self.latest_us.saturating_sub(self.earliest_us))
-    }
+    /// The leader's wall clock. Only the date of a cut depends on it.
+    pub unix_time_us: u64,
 }
 
 /// One group's part of a cut.
@@ -98,7 +102,7 @@ pub type ArchiveId = [u8; 32];
 pub enum BackupRequest {
     Cut(CutId, CutStep),
     Restore(ArchiveId, RestoreStep),
-    /// `Read`, `ReadClock`, `CheckImage` or `Release`, performed by the [`GroupCapture::holder`],
+    /// `Read`, `CheckImage` or `Release`, performed by the [`GroupCapture::holder`],
     /// whether or not it still leads.
     CapturedCut(NodeId, CutId, CutStep),
     /// The control group's [`RestoreStep::Begin`], which precedes every other step. It changes
@@ -115,8 +119,8 @@ pub enum BackupRequest {
 }
 
 /// A cut exists only in its leader's memory, so it is `NotFound` if the leader changes before it
-/// has answered `Capture`. Steps of releases up to 0.3, which cannot decode this build's rows, are
-/// always refused.
+/// has answered `Resume` or `Capture`. Obsolete steps are always refused, because the releases that
+/// send them cannot decode this build's rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CutStep {
     #[serde(rename = "Prepare")]
@@ -128,24 +132,32 @@ pub enum CutStep {
     /// Returns a `Chunk` of the image, or `Done` after the last one. Only the latest index can be
     /// repeated.
     Read { chunk_index: u64 },
-    /// Frees the image. A cut without one needs no release.
+    /// Frees the image, and fails the cut if it is holding. A resumed cut without an image needs no release.
     Release,
-    /// Precedes a `Capture` with an image. The requester must check the format version before it
+    /// Precedes a `Hold` or a `Capture` with an image. The requester must check the format version before it
     /// decodes a row.
     #[serde(rename = "CheckedPrepare")]
     Prepare,
     /// `NotFound` unless the node still has the cut.
     #[serde(rename = "CheckServing")]
     CheckImage,
-    /// Returns `Clock` at once, for any cut ID.
-    ReadClock,
-    /// The leader captures at the start of `window`, or earlier if a frame shows that its sender
-    /// has captured. It holds its responses from then until the end of `window`, and returns
-    /// `Captured` after a later commit. Without a window it captures at once and holds nothing.
-    ///
-    /// Returns `Clock` at once if `window` is for another process, and `NotFound` if it has begun.
+    #[serde(rename = "ReadClock")]
+    ObsoleteReadClock,
+    /// A cut of this group alone: `Hold` and `Resume` in one step. It needs `Prepare` only with an
+    /// image. A `window` is obsolete.
     #[serde(rename = "ScheduledCapture")]
     Capture { window: Option<CutWindow>, has_image: bool },
+    /// Returns `Status` at once, for any cut ID.
+    GetStatus,
+    /// Precedes a `Hold` without an image.
+    PrepareWithoutImage,
+    /// The leader captures, unless a frame with the cut's mark has already made it do so, and holds
+    /// its responses from then on. Returns `Holding` at once.
+    Hold,
+    /// Ends the hold that began at this position, and returns `Captured` after a later commit. Send
+    /// it only once every group has answered `Hold`. `NotFound` if the hold has reached a limit.
+    #[serde(rename = "ResumeAt")]
+    Resume(LogPosition),
 }
 
 /// Each step also makes the replica retain its log for the feed, within a limit in bytes.
@@ -206,8 +218,12 @@ pub enum BackupResponse {
     #[serde(rename = "Holder")]
     ObsoleteHolder(NodeId),
     Captured(Box<GroupCapture>),
-    Clock(ClockReading),
+    /// Reserved: the answer of release 0.4 to `ObsoleteReadClock`.
+    #[serde(rename = "Clock")]
+    ObsoleteClock(ClockReading),
     MissingEntries,
+    Status(CutStatus),
+    Holding(LogPosition),
 }
 
 impl BackupRequest {

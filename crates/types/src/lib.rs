@@ -1,7 +1,6 @@
 //! Identifiers, requests and the interfaces between Vatwork's sans-IO cores.
 
 pub mod backup;
-pub mod clock_offsets;
 pub mod cluster_map;
 pub mod contents;
 pub mod control;

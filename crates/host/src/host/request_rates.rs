@@ -63,8 +63,12 @@ fn get_interval(body: &RequestBody) -> Option<Duration> {
         ) => {
             match step {
                 CutStep::Prepare => Some(CUT_INTERVAL),
-                // A delay would widen or miss a cut's window. Each leader limits its number of cuts.
-                CutStep::ReadClock | CutStep::Capture { .. } => None,
+                // A delay would lengthen the hold of every group. Each leader limits its number of cuts.
+                CutStep::GetStatus
+                | CutStep::PrepareWithoutImage
+                | CutStep::Hold
+                | CutStep::Resume(_)
+                | CutStep::Capture { .. } => None,
                 _ => Some(CHUNK_INTERVAL),
             }
         }

@@ -3,7 +3,7 @@
 use vatwork_kernel::ShardLoader;
 use vatwork_types::{
     Now, ShardId,
-    backup::{ArchiveId, BackupRequest, BackupResponse, ClockReading, CutId, CutStep, RestoreStep},
+    backup::{ArchiveId, BackupRequest, BackupResponse, CutId, CutStatus, CutStep, RestoreStep},
     format::FormatVersion,
     overload::Cause,
     request::{Principal, ReplyAddress, RequestError, Response},
@@ -12,7 +12,7 @@ use vatwork_types::{
 
 use super::{
     Event, Machine, Worker,
-    cuts::{CaptureRequest, CutClient},
+    cuts::CutClient,
     describe_lost_cut,
 };
 
@@ -37,15 +37,6 @@ impl Worker {
             is_rate_limited: self.map.is_rate_limited(principal.token),
         };
         let (archive, step) = match (request, self.leaders.get_mut(&shard)) {
-            (BackupRequest::Cut(_, CutStep::ReadClock), Some(_))
-            | (BackupRequest::CapturedCut(.., CutStep::ReadClock), _) => {
-                return self.release_clock_reading(now, shard, client, reply_to);
-            }
-            (BackupRequest::Cut(_, CutStep::Capture { window: Some(window), .. }), Some(_))
-                if window.boot_id != self.config.boot_id =>
-            {
-                return self.release_clock_reading(now, shard, client, reply_to);
-            }
             (BackupRequest::CapturedCut(_, id, step), _) => {
                 let result = self.run_image_step(now, shard, id, step);
                 return self.release_response(shard, reply_to, result);
@@ -60,25 +51,12 @@ impl Worker {
                 let result = (self.map.version >= version).then_some(Response::Done);
                 return self.release_response(shard, reply_to, result.ok_or(OVERLOADED));
             }
-            (BackupRequest::Cut(id, CutStep::Prepare), Some(leader)) => {
-                let result = leader.cuts.prepare_image(now.monotonic, client, id);
-                // The commit makes the client wait for a group that cannot confirm a capture.
-                let response = result.map_or_else(Response::Refused, |()| Response::Done);
-                return leader.get_machine_mut().send_response(reply_to, response);
-            }
-            (BackupRequest::Cut(id, CutStep::Capture { window, has_image }), Some(leader)) => {
-                let request = CaptureRequest { id, client, reply_to, window, has_image };
-                if let Err(error) = leader.cuts.schedule_capture(now.monotonic, request) {
-                    return self.release_response(shard, reply_to, Err(error));
-                }
-                if let Machine::Kernel(kernel) = leader.get_machine_mut() {
-                    kernel.checkpoint_clock(now);
+            (BackupRequest::Cut(id, step), _) => {
+                let result = self.run_leader_step(now, (shard, id), step, client, reply_to);
+                if let Some(result) = result.transpose() {
+                    self.release_response(shard, reply_to, result);
                 }
                 return;
-            }
-            (BackupRequest::Cut(id, step), _) => {
-                let result = self.run_image_step(now, shard, id, step);
-                return self.release_response(shard, reply_to, result);
             }
             (BackupRequest::BeginRestore { archive, generation, .. }, _) => {
                 (archive, RestoreStep::Begin { generation })
@@ -111,6 +89,53 @@ impl Worker {
         Err(RequestError::Invalid { message })
     }
 
+    /// `None` means that the response follows a commit.
+    fn run_leader_step(
+        &mut self,
+        now: Now,
+        (shard, id): (ShardId, CutId),
+        step: CutStep,
+        client: CutClient,
+        reply_to: ReplyAddress,
+    ) -> Result<Option<Response>, RequestError> {
+        let leader = self.leaders.get_mut(&shard).expect("the caller found the leader");
+        let (cuts, time) = (&mut leader.cuts, now.monotonic);
+        match step {
+            CutStep::GetStatus => {
+                let status = CutStatus {
+                    leader: self.config.node,
+                    is_prepared: cuts.is_prepared(id),
+                    throttle_ms: cuts.get_throttle_duration(time, client.token).as_millis() as u32,
+                    unix_time_us: now.unix_us,
+                };
+                return Ok(Some(Response::Backup(BackupResponse::Status(status))));
+            }
+            CutStep::Prepare | CutStep::PrepareWithoutImage => {
+                let result = cuts.prepare_cut(time, client, id, step == CutStep::Prepare);
+                if let Machine::Kernel(kernel) = leader.get_machine_mut() {
+                    kernel.checkpoint_clock(now);
+                }
+                // The commit makes the client wait for a group that cannot confirm a capture.
+                let response = result.map_or_else(Response::Refused, |()| Response::Done);
+                leader.get_machine_mut().send_response(reply_to, response);
+            }
+            CutStep::Hold => {
+                let position = cuts.begin_hold(time, id, &mut self.replicator)?;
+                return Ok(Some(Response::Backup(BackupResponse::Holding(position))));
+            }
+            CutStep::Resume(position) => cuts.end_hold(time, position, reply_to)?,
+            CutStep::Capture { window: None, has_image } => {
+                if !has_image {
+                    cuts.prepare_cut(time, client, id, false)?;
+                }
+                let position = cuts.begin_hold(time, id, &mut self.replicator)?;
+                cuts.end_hold(time, position, reply_to)?;
+            }
+            _ => return self.run_image_step(now, shard, id, step).map(Some),
+        }
+        Ok(None)
+    }
+
     fn run_image_step(
         &mut self,
         now: Now,
@@ -128,10 +153,14 @@ impl Worker {
             }
             CutStep::CheckImage => return cuts.map(|_| Response::Done),
             CutStep::Release => {
-                cuts?.release_image(id);
+                cuts?.release_cut(now.monotonic, id);
                 return Ok(Response::Done);
             }
-            CutStep::ObsoletePrepare | CutStep::ObsoleteCapture | CutStep::ObsoleteResume => {
+            CutStep::ObsoletePrepare
+            | CutStep::ObsoleteCapture
+            | CutStep::ObsoleteResume
+            | CutStep::ObsoleteReadClock
+            | CutStep::Capture { window: Some(_), .. } => {
                 "this command is too old to read the cluster's stored data; use the vatwork \
                  command of the nodes' release"
                     .to_owned()
@@ -139,25 +168,6 @@ impl Worker {
             _ => format!("step={step:?} must be sent to the leader"),
         };
         Err(RequestError::Invalid { message })
-    }
-
-    fn release_clock_reading(
-        &mut self,
-        now: Now,
-        shard: ShardId,
-        client: CutClient,
-        reply_to: ReplyAddress,
-    ) {
-        let throttle_ms = self.leaders.get(&shard).map_or(0, |leader| {
-            leader.cuts.get_throttle_duration(now.monotonic, client.token).as_millis() as u32
-        });
-        let reading =
-            ClockReading { boot_id: self.config.boot_id, time_us: now.monotonic.0, throttle_ms };
-        self.release_response(
-            shard,
-            reply_to,
-            Ok(Response::Backup(BackupResponse::Clock(reading))),
-        );
     }
 
     pub(super) fn expire_cuts(&mut self, now: Now) {

@@ -1,10 +1,10 @@
-//! One leader's part in consistent cuts. See `journal/design/scheduled-cuts.md`.
+//! One leader's part in consistent cuts. See `journal/design/cuts-without-clocks.md`.
 //!
 //! A capture is a position in the log, and optionally an image of the rows at that position.
 //! Invariant: whatever a leader releases after its capture reaches no other group before that
 //! group's capture. A frame carries the cut's ID as a *mark*, and its receiver captures before it
-//! accepts it. Clients carry no mark, so responses wait until the end of the cut's window, by which
-//! time the window of every other group has begun.
+//! accepts it. Clients carry no mark, so responses wait for `Resume`, which the command sends once
+//! every group has captured. A clock can only end a hold early, and that fails the cut.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -21,7 +21,7 @@ use vatwork_replication::Replicator;
 use vatwork_storage::StateStore;
 use vatwork_types::{
     MonotonicTime, NodeId, ShardId, TokenId,
-    backup::{BackupResponse, CutId, CutWindow, GroupCapture, MAX_HOLD_DURATION},
+    backup::{BackupResponse, CutId, GroupCapture, LogPosition, MAX_HOLD_DURATION},
     overload::Cause,
     request::{ReplyAddress, RequestError, Response},
     state::{Write, WriteSet},
@@ -37,10 +37,10 @@ const MAX_CUT_COUNT: usize = 8;
 const CHUNK_BYTES: usize = 64 << 10;
 /// Frees the image of a client that has disappeared.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// A cut without an image is kept for this long after its window, to mark frames and for a resend.
+/// Likewise for a cut without an image that has not been resumed.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A cut without an image is kept for this long after its hold, for a resend.
 const LINGER_DURATION: Duration = Duration::from_secs(1);
-/// How far ahead a window may end.
-const MAX_LEAD_TIME: Duration = Duration::from_secs(20);
 const MAX_MISSED_CUT_COUNT: usize = 32;
 
 /// Beyond this, as beyond [`MAX_HOLD_DURATION`], the responses are released and the cut fails.
@@ -51,8 +51,8 @@ const HOLD_DEBT_FACTOR: u32 = 64;
 /// A token with a larger debt can neither create a cut nor begin a hold. This is the debt of one
 /// whole hold, and it is also the longest wait.
 const MAX_DEBT: Duration = MAX_HOLD_DURATION.saturating_mul(HOLD_DEBT_FACTOR);
-// Other shards keep their prepared cuts while the client waits for this one, and until the window.
-const _: () = assert!(MAX_DEBT.as_secs() + MAX_LEAD_TIME.as_secs() < IDLE_TIMEOUT.as_secs());
+// Other shards keep their prepared images while the client waits for this one.
+const _: () = assert!(MAX_DEBT.as_secs() < IDLE_TIMEOUT.as_secs());
 
 /// Who sends the steps of a cut.
 #[derive(Clone, Copy, Default)]
@@ -61,23 +61,11 @@ pub struct CutClient {
     pub is_rate_limited: bool,
 }
 
-pub struct CaptureRequest {
-    pub id: CutId,
-    pub client: CutClient,
-    pub reply_to: ReplyAddress,
-    pub window: Option<CutWindow>,
-    pub has_image: bool,
-}
-
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Phase {
     #[default]
     Prepared,
-    Scheduled {
-        earliest: MonotonicTime,
-        latest: MonotonicTime,
-    },
-    /// Captured. The cut fails unless `deadline` is the end of its window.
+    /// Captured. The cut fails at `deadline` unless `Resume` has made it complete.
     Holding {
         deadline: MonotonicTime,
         is_complete: bool,
@@ -92,7 +80,7 @@ struct Cut {
     has_image: bool,
     phase: Phase,
     expiry_time: MonotonicTime,
-    /// The request that waits for the end of the window.
+    /// The request that waits for the end of the hold.
     reply_to: Option<ReplyAddress>,
     capture: Option<GroupCapture>,
     image: Option<ChunkSource>,
@@ -103,7 +91,7 @@ pub struct Cuts {
     shard: ShardId,
     state: Arc<dyn StateStore>,
     cuts: BTreeMap<CutId, Cut>,
-    /// The latest marks that arrived before their cuts were scheduled here.
+    /// The latest marks that arrived before their cuts were prepared here.
     missed_cuts: VecDeque<CutId>,
     held_responses: Vec<Output>,
     held_bytes: usize,
@@ -132,7 +120,7 @@ impl Cuts {
         }
     }
 
-    fn create_cut(
+    pub fn prepare_cut(
         &mut self,
         now: MonotonicTime,
         client: CutClient,
@@ -142,6 +130,9 @@ impl Cuts {
         let (shard, token) = (self.shard, client.token);
         if self.cuts.contains_key(&id) {
             return Ok(());
+        }
+        if self.missed_cuts.contains(&id) {
+            return Err(describe_lost_cut(shard));
         }
         self.debts.check_debt(now, token, MAX_DEBT)?;
         let cuts = self.cuts.values();
@@ -155,51 +146,45 @@ impl Cuts {
                 false => RequestError::from_overload(Cause::RateLimit, 100),
             });
         }
-        let expiry_time = now + IDLE_TIMEOUT;
+        let expiry_time = now + if has_image { IDLE_TIMEOUT } else { PREPARATION_TIMEOUT };
         self.cuts.insert(id, Cut { client, has_image, expiry_time, ..Cut::default() });
         Ok(())
     }
 
-    pub fn prepare_image(
-        &mut self,
-        now: MonotonicTime,
-        client: CutClient,
-        id: CutId,
-    ) -> Result<(), RequestError> {
-        self.create_cut(now, client, id, true)
+    pub fn is_prepared(&self, id: CutId) -> bool {
+        self.cuts.get(&id).is_some_and(|cut| cut.phase == Phase::Prepared)
     }
 
-    /// Unless it fails, [`Self::poll_confirmation`] later returns the response.
-    pub fn schedule_capture(
+    /// Captures the cut `id` unless that has happened, and returns its position.
+    pub fn begin_hold(
         &mut self,
         now: MonotonicTime,
-        CaptureRequest { id, client, reply_to, window, has_image }: CaptureRequest,
+        id: CutId,
+        replicator: &mut Replicator,
+    ) -> Result<LogPosition, RequestError> {
+        if self.is_prepared(id) {
+            self.capture_state(now, id, replicator);
+        }
+        let capture = self.cuts.get(&id).and_then(|cut| cut.capture.as_ref());
+        capture.map(|capture| capture.position).ok_or_else(|| describe_lost_cut(self.shard))
+    }
+
+    /// Unless it fails, [`Self::poll_confirmation`] later returns the response. `position` excludes
+    /// a capture that a delayed `Hold` has caused after the other groups have resumed.
+    pub fn end_hold(
+        &mut self,
+        now: MonotonicTime,
+        position: LogPosition,
+        reply_to: ReplyAddress,
     ) -> Result<(), RequestError> {
-        let shard = self.shard;
-        if let Some(cut) = self.cuts.get_mut(&id).filter(|cut| cut.phase != Phase::Prepared) {
-            cut.reply_to = Some(reply_to);
-            return Ok(());
+        let cut = (self.cuts.get_mut(&position.cut))
+            .filter(|cut| cut.capture.as_ref().is_some_and(|capture| capture.position == position))
+            .ok_or_else(|| describe_lost_cut(self.shard))?;
+        if let Phase::Holding { deadline, .. } = cut.phase {
+            cut.phase = Phase::Holding { deadline: deadline.min(now), is_complete: true };
         }
-        let (earliest, latest) = window.map_or((now, now), |window| {
-            (MonotonicTime(window.earliest_us), MonotonicTime(window.latest_us))
-        });
-        if latest < earliest || latest > (earliest + MAX_HOLD_DURATION).min(now + MAX_LEAD_TIME) {
-            let message = format!(
-                "window={window:?} must last at most {MAX_HOLD_DURATION:?}, and end within \
-                 {MAX_LEAD_TIME:?}"
-            );
-            return Err(RequestError::Invalid { message });
-        }
-        if earliest < now || self.missed_cuts.contains(&id) {
-            let message = format!("the leader of shard={shard} changed or stalled at the cut");
-            return Err(RequestError::NotFound { message });
-        }
-        if !has_image {
-            self.create_cut(now, client, id, false)?;
-        }
-        let cut = self.cuts.get_mut(&id).ok_or_else(|| describe_lost_cut(shard))?;
-        (cut.phase, cut.reply_to) = (Phase::Scheduled { earliest, latest }, Some(reply_to));
-        cut.expiry_time = latest + if cut.has_image { IDLE_TIMEOUT } else { LINGER_DURATION };
+        cut.reply_to = Some(reply_to);
+        cut.expiry_time = now + if cut.has_image { IDLE_TIMEOUT } else { LINGER_DURATION };
         Ok(())
     }
 
@@ -211,34 +196,16 @@ impl Cuts {
     /// Call this before the machine gets a frame with the marks `ids`.
     pub fn handle_marks(&mut self, now: MonotonicTime, ids: &[CutId], replicator: &mut Replicator) {
         for &id in ids {
-            match self.cuts.get(&id).map_or(Phase::Prepared, |cut| cut.phase) {
-                Phase::Scheduled { latest, .. } => self.capture_state(now, id, latest, replicator),
-                Phase::Prepared if !self.missed_cuts.contains(&id) => {
-                    self.missed_cuts.truncate(MAX_MISSED_CUT_COUNT - 1);
-                    self.missed_cuts.push_front(id);
-                }
-                _ => {}
+            if self.is_prepared(id) {
+                self.capture_state(now, id, replicator);
+            } else if !self.cuts.contains_key(&id) && !self.missed_cuts.contains(&id) {
+                self.missed_cuts.truncate(MAX_MISSED_CUT_COUNT - 1);
+                self.missed_cuts.push_front(id);
             }
         }
     }
 
-    /// Call this before entries are applied.
-    pub fn capture_due_cuts(&mut self, now: MonotonicTime, replicator: &mut Replicator) {
-        while let Some((id, latest)) = self.cuts.iter().find_map(|(&id, cut)| match cut.phase {
-            Phase::Scheduled { earliest, latest } if earliest <= now => Some((id, latest)),
-            _ => None,
-        }) {
-            self.capture_state(now, id, latest, replicator);
-        }
-    }
-
-    fn capture_state(
-        &mut self,
-        now: MonotonicTime,
-        id: CutId,
-        latest: MonotonicTime,
-        replicator: &mut Replicator,
-    ) {
+    fn capture_state(&mut self, now: MonotonicTime, id: CutId, replicator: &mut Replicator) {
         if self.held_responses.is_empty() {
             self.latest_hold_deadline = now + MAX_HOLD_DURATION;
         }
@@ -251,10 +218,10 @@ impl Cuts {
             .has_image
             .then(|| ChunkSource::new(self.state.open_snapshot(self.shard), CHUNK_BYTES));
         let deadline = match self.debts.check_debt(now, cut.client.token, MAX_DEBT) {
-            Ok(()) => latest.min(self.latest_hold_deadline),
-            Err(_) => latest.min(now),
+            Ok(()) => self.latest_hold_deadline,
+            Err(_) => now,
         };
-        cut.phase = Phase::Holding { deadline, is_complete: deadline == latest };
+        cut.phase = Phase::Holding { deadline, is_complete: false };
     }
 
     fn read_summary(&self) -> Bytes {
@@ -301,13 +268,11 @@ impl Cuts {
         self.cuts.values().any(|cut| matches!(cut.phase, Phase::Holding { .. }))
     }
 
-    /// When a window ends. None needs a turn at its start, because only a turn changes the state.
+    /// When a hold ends, or a confirmation is due.
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
         let deadlines = self.cuts.values().filter_map(|cut| match cut.phase {
             Phase::Prepared => None,
-            Phase::Scheduled { latest: deadline, .. } | Phase::Holding { deadline, .. } => {
-                Some(deadline)
-            }
+            Phase::Holding { deadline, .. } => Some(deadline),
             Phase::Finished | Phase::Failed => cut.reply_to.map(|_| MonotonicTime::default()),
         });
         deadlines.min()
@@ -355,7 +320,10 @@ impl Cuts {
             Some(capture) => Response::Backup(BackupResponse::Captured(Box::new(capture))),
             None => {
                 let shard = self.shard;
-                let message = format!("shard={shard} reached a limit on holding its responses");
+                let message = format!(
+                    "shard={shard} reached a limit on holding its responses before every other \
+                     group had captured"
+                );
                 Response::Refused(RequestError::NotFound { message })
             }
         };
@@ -378,15 +346,22 @@ impl Cuts {
     }
 
     /// The cut itself remains until its hold has ended and its client has been answered.
-    pub fn release_image(&mut self, id: CutId) {
+    pub fn release_cut(&mut self, now: MonotonicTime, id: CutId) {
         if let Some(cut) = self.cuts.get_mut(&id) {
+            if let Phase::Holding { deadline, .. } = &mut cut.phase {
+                *deadline = now.min(*deadline);
+            }
             (cut.has_image, cut.image, cut.expiry_time) = Default::default();
         }
         self.expire_cuts(MonotonicTime::default());
     }
 
     pub fn expire_cuts(&mut self, now: MonotonicTime) {
-        self.cuts.retain(|_, cut| now < cut.expiry_time || cut.reply_to.is_some());
+        self.cuts.retain(|_, cut| {
+            now < cut.expiry_time
+                || cut.reply_to.is_some()
+                || matches!(cut.phase, Phase::Holding { .. })
+        });
     }
 
     /// What outlasts a leadership: the images that only remain to be read.

@@ -195,17 +195,11 @@ impl Leader {
         None
     }
 
-    /// Captures the cuts whose windows have begun, and confirms those whose windows have ended.
-    pub fn advance_cuts(
-        &mut self,
-        now: MonotonicTime,
-        replicator: &mut Replicator,
-        events: &mut Vec<Event>,
-    ) {
+    /// Ends the holds that are due, and confirms their cuts.
+    pub fn advance_cuts(&mut self, now: MonotonicTime, events: &mut Vec<Event>) {
         if self.cuts.is_empty() {
             return;
         }
-        self.cuts.capture_due_cuts(now, replicator);
         let outputs = self.cuts.release_responses(now);
         self.release_maps(events);
         if !outputs.is_empty() {
@@ -217,7 +211,7 @@ impl Leader {
             {
                 capture.outage = kernel.describe_forced_recovery();
             }
-            // The commit shows that no successor was elected before the end of the window.
+            // The commit shows that no successor was elected before the end of the hold.
             self.get_machine_mut().send_response(reply_to, response);
         }
     }

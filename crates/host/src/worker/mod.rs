@@ -431,9 +431,9 @@ impl Worker {
     }
 
     fn run_replication_step(&mut self, now: Now) {
-        // Only this step applies entries, so a cut that is due captures before it.
+        // Only this step applies entries, so held responses leave before any later one.
         for leader in self.leaders.values_mut() {
-            leader.advance_cuts(now.monotonic, &mut self.replicator, &mut self.events);
+            leader.advance_cuts(now.monotonic, &mut self.events);
         }
         self.replicator.run_step(now.monotonic);
         self.handle_replication_events(now);

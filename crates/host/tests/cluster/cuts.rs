@@ -1,4 +1,4 @@
-//! A leader captures at the start of a cut's window, and holds its responses until the end.
+//! A leader holds its responses from a cut's capture until `Resume`, or else fails the cut.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use vatwork_storage::LogStore;
 use vatwork_types::{
     ClientId, NodeId, ShardId, TokenId,
     backup::{
-        BackupRequest, BackupResponse, CutId, CutStep, CutWindow, GroupCapture, decode_chunk,
+        BackupRequest, BackupResponse, CutId, CutStep, CutWindow, GroupCapture, LogPosition, decode_chunk,
     },
     cluster_map::{Grant, TokenRecord},
     control::ControlRequest,
@@ -24,35 +24,48 @@ fn run_cut_step(cluster: &mut Cluster, shard: ShardId, id: CutId, step: CutStep)
     cluster.execute_request(NodeId(2), OPERATOR, body)
 }
 
-/// A window of the leader of `shard`. Its bounds are in milliseconds from now.
-pub fn create_window(cluster: &mut Cluster, shard: ShardId, bounds_ms: [u64; 2]) -> CutWindow {
-    let response = run_cut_step(cluster, shard, CutId(0), CutStep::ReadClock);
-    let Response::Backup(BackupResponse::Clock(reading)) = response else {
-        panic!("response={response:?}")
-    };
-    let [earliest_us, latest_us] = bounds_ms.map(|bound_ms| reading.time_us + 1000 * bound_ms);
-    CutWindow { boot_id: reading.boot_id, earliest_us, latest_us }
-}
-
 /// Returns the ID of the request, which the leader of `shard` accepts from its own node.
-pub fn submit_capture(
+pub fn submit_step(
     cluster: &mut Cluster,
     principal: Principal,
     (shard, id): (ShardId, CutId),
-    window: CutWindow,
+    step: CutStep,
 ) -> u64 {
-    let step = CutStep::Capture { window: Some(window), has_image: false };
     let body = RequestBody::Backup(shard, BackupRequest::Cut(id, step));
     cluster.submit_request(cluster.get_leader(shard).unwrap(), principal, body)
 }
 
-fn schedule_capture(cluster: &mut Cluster, shard: ShardId, id: CutId, bounds_ms: [u64; 2]) -> u64 {
-    let window = create_window(cluster, shard, bounds_ms);
-    submit_capture(cluster, OPERATOR, (shard, id), window)
+pub fn prepare_cut(cluster: &mut Cluster, principal: Principal, cut: (ShardId, CutId)) {
+    let request_id = submit_step(cluster, principal, cut, CutStep::PrepareWithoutImage);
+    assert_eq!(cluster.wait_for_response(request_id).0, Response::Done);
+}
+
+pub fn begin_hold(
+    cluster: &mut Cluster,
+    principal: Principal,
+    cut: (ShardId, CutId),
+) -> LogPosition {
+    let request_id = submit_step(cluster, principal, cut, CutStep::Hold);
+    match cluster.wait_for_response(request_id).0 {
+        Response::Backup(BackupResponse::Holding(position)) => position,
+        response => panic!("response={response:?}"),
+    }
 }
 
 /// `None` if the cut has failed.
-pub fn wait_for_capture(cluster: &mut Cluster, request_id: u64) -> Option<GroupCapture> {
+pub fn end_hold(
+    cluster: &mut Cluster,
+    principal: Principal,
+    shard: ShardId,
+    position: LogPosition,
+) -> Option<GroupCapture> {
+    let request_id =
+        submit_step(cluster, principal, (shard, position.cut), CutStep::Resume(position));
+    wait_for_capture(cluster, request_id)
+}
+
+/// `None` if the cut has failed.
+fn wait_for_capture(cluster: &mut Cluster, request_id: u64) -> Option<GroupCapture> {
     match cluster.wait_for_response(request_id).0 {
         Response::Backup(BackupResponse::Captured(capture)) => Some(*capture),
         Response::Refused(RequestError::NotFound { .. }) => None,
@@ -103,39 +116,73 @@ fn start_counter() -> (Cluster, Counter) {
     (cluster, counter)
 }
 
+const CUT: (ShardId, CutId) = (ShardId(1), CutId(1));
+
 #[test]
-fn response_is_held_only_within_the_window_and_without_a_further_request() {
+fn response_is_held_only_between_hold_and_resume() {
     let (mut cluster, mut counter) = start_counter();
-    let (cut, window) =
-        ((ShardId(1), CutId(1)), create_window(&mut cluster, ShardId(1), [50, 150]));
-    let capture_id = submit_capture(&mut cluster, OPERATOR, cut, window);
-    for (duration_ms, is_answered) in [(60, true), (80, false), (20, true)] {
-        let request_id = counter.submit_increment(&mut cluster);
-        cluster.run_for(Duration::from_millis(duration_ms));
-        assert_eq!(cluster.has_response(request_id), is_answered, "duration_ms={duration_ms}");
-    }
-    let capture = wait_for_capture(&mut cluster, capture_id).unwrap();
+    prepare_cut(&mut cluster, OPERATOR, CUT);
+    let request_id = counter.submit_increment(&mut cluster);
+    cluster.run_for(Duration::from_millis(20));
+    assert!(cluster.has_response(request_id));
+
+    let position = begin_hold(&mut cluster, OPERATOR, CUT);
+    let request_id = counter.submit_increment(&mut cluster);
+    cluster.run_for(Duration::from_millis(400));
+    assert!(!cluster.has_response(request_id));
+    assert_eq!(begin_hold(&mut cluster, OPERATOR, CUT), position);
+
+    let capture = end_hold(&mut cluster, OPERATOR, CUT.0, position).unwrap();
+    assert!(cluster.has_response(request_id));
     counter.verify_increments(&mut cluster);
-    let resend_id = submit_capture(&mut cluster, OPERATOR, cut, window);
-    assert!(wait_for_capture(&mut cluster, resend_id) == Some(capture), "a resend differs");
+    assert!(end_hold(&mut cluster, OPERATOR, CUT.0, position) == Some(capture), "a resend differs");
 }
 
-/// The client calls shard 1 after its capture, and then shard 2. Both windows contain one instant.
 #[test]
-fn cut_lacks_an_effect_whose_cause_a_client_has_carried() {
-    let (mut cluster, mut source) = start_counter();
-    let mut target = Counter::deploy(&mut cluster, NodeId(2), ShardId(2), ShardId(2));
-    let source_id = schedule_capture(&mut cluster, ShardId(1), CutId(1), [10, 110]);
-    let target_id = schedule_capture(&mut cluster, ShardId(2), CutId(1), [100, 200]);
+fn released_cut_ends_its_hold_and_fails() {
+    let (mut cluster, mut counter) = start_counter();
+    prepare_cut(&mut cluster, OPERATOR, CUT);
+    let position = begin_hold(&mut cluster, OPERATOR, CUT);
+    let request_id = counter.submit_increment(&mut cluster);
     cluster.run_for(Duration::from_millis(20));
-    let indexes = [(1, &mut source), (2, &mut target)].map(|(id, counter)| {
-        let index = get_last_index(&cluster, NodeId(id), ShardId(id));
-        counter.verify_increments(&mut cluster);
-        index
-    });
-    for (request_id, index) in [source_id, target_id].into_iter().zip(indexes) {
-        assert!(wait_for_capture(&mut cluster, request_id).unwrap().position.index <= index);
+    assert_eq!(run_cut_step(&mut cluster, CUT.0, CUT.1, CutStep::Release), Response::Done);
+    cluster.run_for(Duration::from_millis(5));
+    assert!(cluster.has_response(request_id));
+    assert!(end_hold(&mut cluster, OPERATOR, CUT.0, position).is_none());
+}
+
+/// The client calls shard 1 after its capture, and shard 2 as soon as that call is answered.
+#[test]
+fn cut_fails_if_a_client_can_carry_a_cause_to_a_shard_that_captures_late() {
+    for (delay_ms, is_consistent) in [(30, true), (450, true), (550, false), (3000, false)] {
+        let (mut cluster, mut source) = start_counter();
+        let cuts = [CUT, (ShardId(2), CUT.1)];
+        cuts.into_iter().for_each(|cut| prepare_cut(&mut cluster, OPERATOR, cut));
+        let source_position = begin_hold(&mut cluster, OPERATOR, cuts[0]);
+        let cause_index = get_last_index(&cluster, NodeId(1), ShardId(1)) + 1;
+        let request_id = source.submit_increment(&mut cluster);
+        cluster.run_for(Duration::from_millis(delay_ms));
+        let target_position = begin_hold(&mut cluster, OPERATOR, cuts[1]);
+        assert!(source_position.index < cause_index);
+        assert_eq!(!cluster.has_response(request_id), is_consistent, "delay_ms={delay_ms}");
+
+        let capture = end_hold(&mut cluster, OPERATOR, ShardId(1), source_position);
+        assert_eq!(capture.is_some(), is_consistent, "delay_ms={delay_ms}");
+        assert!(end_hold(&mut cluster, OPERATOR, ShardId(2), target_position).is_some());
     }
+}
+
+#[test]
+fn resume_does_not_confirm_the_later_capture_of_a_delayed_hold() {
+    let (mut cluster, _) = start_counter();
+    let [first_position, second_position] = [10_000, 0].map(|duration_ms| {
+        prepare_cut(&mut cluster, OPERATOR, CUT);
+        let position = begin_hold(&mut cluster, OPERATOR, CUT);
+        cluster.run_for(Duration::from_millis(duration_ms));
+        position
+    });
+    assert!(end_hold(&mut cluster, OPERATOR, CUT.0, first_position).is_none());
+    assert!(end_hold(&mut cluster, OPERATOR, CUT.0, second_position).is_some());
 }
 
 fn get_last_index(cluster: &Cluster, node: NodeId, shard: ShardId) -> u64 {
@@ -144,63 +191,55 @@ fn get_last_index(cluster: &Cluster, node: NodeId, shard: ShardId) -> u64 {
 
 #[test]
 fn shard_captures_before_it_accepts_a_marked_frame_or_refuses_the_cut() {
-    for is_receiver_scheduled in [true, false] {
+    for is_receiver_prepared in [true, false] {
         let (mut cluster, shards) = (start_cluster(3), [ShardId(1), ShardId(2)]);
         let mut counter = Counter::deploy(&mut cluster, NodeId(1), shards[0], shards[1]);
-        let window = create_window(&mut cluster, shards[1], [200, 300]);
-        let submit_receiver = |cluster: &mut Cluster| {
-            submit_capture(cluster, OPERATOR, (shards[1], CutId(1)), window)
-        };
-        let sender_id = schedule_capture(&mut cluster, shards[0], CutId(1), [10, 250]);
-        let receiver_id = is_receiver_scheduled.then(|| submit_receiver(&mut cluster));
-        cluster.run_for(Duration::from_millis(20));
-        counter.submit_increments(&mut cluster, 1, Duration::from_millis(50));
-        let receiver_id = receiver_id.unwrap_or_else(|| submit_receiver(&mut cluster));
-
-        let captures = [sender_id, receiver_id].map(|id| wait_for_capture(&mut cluster, id));
-        assert_eq!(captures.each_ref().map(Option::is_some), [true, is_receiver_scheduled]);
-        if let [Some(sender), Some(receiver)] = captures {
-            let mut checker = CutChecker::new(shards);
-            for (shard, capture) in shards.into_iter().zip([sender, receiver]) {
-                checker.add_rows(shard, &decode_chunk(&capture.summary).unwrap()).unwrap();
-            }
-            assert_eq!(checker.check_channels(), Ok(()));
+        let [sender, receiver] = shards.map(|shard| (shard, CutId(1)));
+        prepare_cut(&mut cluster, OPERATOR, sender);
+        if is_receiver_prepared {
+            prepare_cut(&mut cluster, OPERATOR, receiver);
         }
+        begin_hold(&mut cluster, OPERATOR, sender);
+        counter.submit_increments(&mut cluster, 1, Duration::from_millis(50));
+        if !is_receiver_prepared {
+            let step = CutStep::PrepareWithoutImage;
+            let request_id = submit_step(&mut cluster, OPERATOR, receiver, step);
+            assert!(wait_for_capture(&mut cluster, request_id).is_none());
+            continue;
+        }
+        let positions = [sender, receiver].map(|cut| begin_hold(&mut cluster, OPERATOR, cut));
+        let mut checker = CutChecker::new(shards);
+        for (shard, position) in shards.into_iter().zip(positions) {
+            let capture = end_hold(&mut cluster, OPERATOR, shard, position).unwrap();
+            checker.add_rows(shard, &decode_chunk(&capture.summary).unwrap()).unwrap();
+        }
+        assert_eq!(checker.check_channels(), Ok(()));
     }
 }
 
 #[test]
-fn leader_refuses_a_window_that_has_begun_is_too_long_or_is_for_another_process() {
+fn leader_refuses_a_cut_that_is_scheduled_on_its_clock() {
     let (mut cluster, _) = start_counter();
-    let window = create_window(&mut cluster, ShardId(1), [1000, 1010]);
-    let mut send_window = |window| {
-        let request_id = submit_capture(&mut cluster, OPERATOR, (ShardId(1), CutId(1)), window);
-        cluster.wait_for_response(request_id).0
-    };
-    let start_us = window.earliest_us - 1_000_000;
-    let response =
-        send_window(CutWindow { earliest_us: start_us, latest_us: start_us + 100_000, ..window });
-    assert!(matches!(response, Response::Refused(RequestError::NotFound { .. })), "{response:?}");
-    for (earliest_us, latest_us) in
-        [(window.earliest_us, window.earliest_us + 501_000), (u64::MAX, u64::MAX), (u64::MAX, 0)]
-    {
-        let response = send_window(CutWindow { earliest_us, latest_us, ..window });
+    let capture = CutStep::Capture { window: Some(CutWindow::default()), has_image: false };
+    for step in [CutStep::ObsoleteReadClock, capture] {
+        let response = run_cut_step(&mut cluster, CUT.0, CUT.1, step);
         assert!(
             matches!(response, Response::Refused(RequestError::Invalid { .. })),
             "{response:?}"
         );
     }
-    let response = send_window(CutWindow { boot_id: !window.boot_id, ..window });
-    assert!(matches!(response, Response::Backup(BackupResponse::Clock(_))), "{response:?}");
 }
 
-/// Its successor may have answered clients before the instant of the cut.
+/// Its successor may have answered clients before another group has captured.
 #[test]
-fn leader_that_is_isolated_before_its_window_confirms_no_capture() {
+fn leader_that_is_isolated_during_its_hold_confirms_no_capture() {
     let (mut cluster, _) = start_counter();
-    let request_id = schedule_capture(&mut cluster, ShardId(1), CutId(1), [20, 30]);
+    prepare_cut(&mut cluster, OPERATOR, CUT);
+    let position = begin_hold(&mut cluster, OPERATOR, CUT);
     cluster.run_for(Duration::from_millis(10));
     cluster.isolate_node(NodeId(1));
+    let body = RequestBody::Backup(CUT.0, BackupRequest::Cut(CUT.1, CutStep::Resume(position)));
+    let request_id = cluster.submit_request(NodeId(1), OPERATOR, body);
     cluster.run_for(Duration::from_secs(5));
     assert!(!cluster.has_response(request_id));
 }
@@ -208,13 +247,19 @@ fn leader_that_is_isolated_before_its_window_confirms_no_capture() {
 #[test]
 fn overlapping_cuts_do_not_extend_the_hold_of_a_response() {
     let (mut cluster, mut counter) = start_counter();
-    let capture_ids = [(1, [10, 400]), (2, [300, 700])]
-        .map(|(id, bounds_ms)| schedule_capture(&mut cluster, ShardId(1), CutId(id), bounds_ms));
-    cluster.run_for(Duration::from_millis(20));
+    let cuts = [CUT, (CUT.0, CutId(2))];
+    cuts.into_iter().for_each(|cut| prepare_cut(&mut cluster, OPERATOR, cut));
+    let first_position = begin_hold(&mut cluster, OPERATOR, cuts[0]);
     let request_id = counter.submit_increment(&mut cluster);
-    cluster.run_for(Duration::from_millis(520));
+    cluster.run_for(Duration::from_millis(290));
+    let second_position = begin_hold(&mut cluster, OPERATOR, cuts[1]);
+    cluster.run_for(Duration::from_millis(100));
+    let step = CutStep::Resume(first_position);
+    let resume_id = submit_step(&mut cluster, OPERATOR, cuts[0], step);
+    cluster.run_for(Duration::from_millis(130));
     assert!(cluster.has_response(request_id));
-    assert_eq!(capture_ids.map(|id| wait_for_capture(&mut cluster, id).is_some()), [true, false]);
+    assert!(wait_for_capture(&mut cluster, resume_id).is_some());
+    assert!(end_hold(&mut cluster, OPERATOR, CUT.0, second_position).is_none());
     counter.verify_increments(&mut cluster);
 }
 
@@ -290,11 +335,10 @@ fn token_that_repeats_captures_delays_few_calls_and_no_other_backup() {
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
     let principal = create_token(&mut cluster, Grant::Backup);
     for index in 0..300 {
-        let window = create_window(&mut cluster, ShardId(1), [3, 503]);
-        let request_id =
-            submit_capture(&mut cluster, principal, (ShardId(1), CutId(index)), window);
+        let request_ids = [CutStep::PrepareWithoutImage, CutStep::Hold]
+            .map(|step| submit_step(&mut cluster, principal, (ShardId(1), CutId(index)), step));
         cluster.run_for(Duration::from_millis(1));
-        cluster.client.cancel_request(request_id);
+        request_ids.into_iter().for_each(|id| cluster.client.cancel_request(id));
         counter.submit_increments(&mut cluster, 20, Duration::from_millis(10));
     }
     let latencies = counter.verify_increments(&mut cluster);
@@ -303,8 +347,9 @@ fn token_that_repeats_captures_delays_few_calls_and_no_other_backup() {
 
     let start_time = cluster.time;
     capture_image(&mut cluster, CutId(1000));
-    let capture_id = schedule_capture(&mut cluster, ShardId(1), CutId(1001), [10, 30]);
-    assert!(wait_for_capture(&mut cluster, capture_id).is_some());
+    prepare_cut(&mut cluster, OPERATOR, (ShardId(1), CutId(1001)));
+    let position = begin_hold(&mut cluster, OPERATOR, (ShardId(1), CutId(1001)));
+    assert!(end_hold(&mut cluster, OPERATOR, ShardId(1), position).is_some());
     assert!(cluster.time < start_time + Duration::from_secs(1));
 }
 

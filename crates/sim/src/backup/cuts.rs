@@ -1,4 +1,4 @@
-//! Schedules cuts on the simulated clock, and reads their images.
+//! Takes cuts, and reads their images.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -7,16 +7,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::{select, try_join_all};
+use futures::future::{Either, select, try_join_all};
 use rand::Rng;
 use vatwork_control::ClusterOutline;
 use vatwork_types::{
     ShardId,
     backup::{
         BackupRequest::{self, CapturedCut, Cut},
-        BackupResponse, CutId, CutStep, CutWindow, GroupCapture, MAX_HOLD_DURATION,
+        BackupResponse, CutId, CutStep, GroupCapture,
     },
-    clock_offsets::ClockOffsets,
     request::Response,
 };
 
@@ -26,26 +25,16 @@ use crate::{
     workload::{TaskContext, Workload},
 };
 
-/// Added to the duration of a round of requests, to give the lead time of a cut.
-const LEAD_MARGIN: Delay = Delay::new(Duration::from_millis(1), Duration::from_millis(300));
-/// Before the instant of a cut.
+/// Before a group's capture.
 const TRAFFIC_LEAD: Delay = Delay::from_micros(100, 30_000);
-/// Of an attempt whose round trips are slow and uneven, as those of a distant or delayed command.
-const WIDE_WINDOW_PROBABILITY: f64 = 0.5;
-/// The most by which such an attempt extends each end of a window.
-const MAX_WINDOW_EXTENSION: Duration = Duration::from_millis(240);
+/// Of an attempt whose requests are slow and uneven, as those of a distant or delayed command.
+const SLOW_ATTEMPT_PROBABILITY: f64 = 0.5;
+/// Precedes each `Hold` and `Resume` of such an attempt. Two of them can outlast a hold.
+const STEP_DELAY: Delay = Delay::new(Duration::from_millis(1), Duration::from_millis(300));
 
 pub(super) struct Image {
     pub capture: GroupCapture,
     pub chunks: Vec<Bytes>,
-}
-
-async fn get_time(context: &TaskContext) -> Duration {
-    context.access_workload(|workload| Duration::from_micros(workload.cluster.time.0)).await
-}
-
-async fn sample_delay(context: &TaskContext, delay: Delay) -> Duration {
-    context.access_workload(move |workload| delay.sample(&mut workload.cluster.random)).await
 }
 
 pub(super) async fn generate_id(context: &TaskContext) -> u64 {
@@ -56,19 +45,18 @@ async fn capture_group(
     context: &TaskContext,
     shard: ShardId,
     id: CutId,
-    window: Option<CutWindow>,
-    has_image: bool,
+    step: CutStep,
 ) -> Result<GroupCapture, TransientError> {
-    match send_step(context, shard, Cut(id, CutStep::Capture { window, has_image })).await? {
+    match send_step(context, shard, Cut(id, step)).await? {
         Response::Backup(BackupResponse::Captured(capture)) => Ok(*capture),
-        Response::Backup(BackupResponse::Clock(_)) => Err(TransientError),
-        response => panic!("Capture got response={response:?}"),
+        response => panic!("step={step:?} got response={response:?}"),
     }
 }
 
 pub(super) async fn read_outline(context: &TaskContext) -> Result<ClusterOutline, TransientError> {
     let id = CutId(generate_id(context).await);
-    let capture = capture_group(context, ShardId::CONTROL, id, None, false).await?;
+    let step = CutStep::Capture { window: None, has_image: false };
+    let capture = capture_group(context, ShardId::CONTROL, id, step).await?;
     Ok(ClusterOutline::from_rows(&decode_rows(&capture.summary)))
 }
 
@@ -84,7 +72,7 @@ pub(super) async fn read_cut(
     (ClusterOutline::from_rows(&summary).shards == *shards).then_some(images).ok_or(TransientError)
 }
 
-/// `chain` runs during the windows. Without it, each group captures when its request arrives.
+/// `chain` runs during the holds. Without it, each group captures when its request arrives.
 pub(super) async fn read_images(
     context: &TaskContext,
     groups: &BTreeSet<ShardId>,
@@ -96,8 +84,8 @@ pub(super) async fn read_images(
         let captures = match chain {
             Some(chain) => capture_at_one_instant(context, id, groups, chain).await?,
             None => {
-                let captures =
-                    groups.iter().map(|&shard| capture_group(context, shard, id, None, true));
+                let step = CutStep::Capture { window: None, has_image: true };
+                let captures = groups.iter().map(|&shard| capture_group(context, shard, id, step));
                 try_join_all(captures).await?
             }
         };
@@ -124,63 +112,33 @@ async fn capture_at_one_instant(
     chain: &mut CommandChain,
 ) -> Result<Vec<GroupCapture>, TransientError> {
     chain.open_sessions(context, groups).await;
-    let drift_percent = context
-        .access_workload(|workload| workload.cluster.config.timing.max_clock_drift_percent)
-        .await;
-    let mut offsets = ClockOffsets::new(drift_percent as u32 * 10_000);
-    let send_time = get_time(context).await;
-    let samples = try_join_all(groups.iter().map(async |&shard| {
-        match send_step(context, shard, Cut(id, CutStep::ReadClock)).await? {
-            Response::Backup(BackupResponse::Clock(reading)) => {
-                Ok((reading, get_time(context).await))
-            }
-            response => panic!("ReadClock got response={response:?}"),
+    let is_slow = context.sample_bool(SLOW_ATTEMPT_PROBABILITY).await;
+    let delay_step = async || {
+        if is_slow {
+            context.sleep_for(STEP_DELAY).await;
         }
-    }))
-    .await?;
-    for &(reading, receive_time) in &samples {
-        assert!(offsets.add_sample(send_time, reading, receive_time), "reading={reading:?}");
-    }
-    let now = get_time(context).await;
-    let is_wide = context.sample_bool(WIDE_WINDOW_PROBABILITY).await;
-    let max_extension = if is_wide { MAX_WINDOW_EXTENSION } else { Duration::ZERO };
-    let lead_time = now - send_time + max_extension + sample_delay(context, LEAD_MARGIN).await;
-    let windows = samples.iter().map(|(reading, _)| {
-        let window = offsets.find_window(reading.boot_id, now + lead_time);
-        window.filter(|window| window.get_duration() <= MAX_HOLD_DURATION).ok_or(TransientError)
-    });
-    let windows: Vec<_> = windows.collect::<Result<_, _>>()?;
-    let sleep_for = |duration| context.sleep_for(Delay::new(duration, duration));
-    let captures = groups.iter().zip(windows).map(async |(&shard, window)| {
-        let extended_window = context
-            .access_workload(move |workload| {
-                extend_window(window, max_extension, &mut workload.cluster.random)
-            })
-            .await;
-        let traffic = async {
-            let extension = Duration::from_micros(window.earliest_us - extended_window.earliest_us);
-            let traffic_lead = extension + sample_delay(context, TRAFFIC_LEAD).await;
-            sleep_for(lead_time.saturating_sub(traffic_lead)).await;
-            context.access_workload(add_traffic).await;
-            Ok(())
-        };
-        let capture = capture_group(context, shard, id, Some(extended_window), true);
-        Ok(futures::try_join!(capture, traffic)?.0)
-    });
-    let commands = async {
-        select(pin!(chain.send_commands(context)), pin!(sleep_for(lead_time + max_extension)))
-            .await;
-        Ok(())
     };
-    Ok(futures::try_join!(try_join_all(captures), commands)?.0)
-}
-
-/// The result contains `window`, and so the instant of the cut.
-fn extend_window(window: CutWindow, max_extension: Duration, random: &mut impl Rng) -> CutWindow {
-    let max_us = max_extension.min((MAX_HOLD_DURATION - window.get_duration()) / 2).as_micros();
-    let [start_us, end_us] = [(); 2].map(|()| random.random_range(0..=max_us as u64));
-    let earliest_us = window.earliest_us.saturating_sub(start_us);
-    CutWindow { earliest_us, latest_us: window.latest_us + end_us, ..window }
+    let captures = async {
+        let positions = try_join_all(groups.iter().map(async |&shard| {
+            delay_step().await;
+            context.access_workload(add_traffic).await;
+            context.sleep_for(TRAFFIC_LEAD).await;
+            match send_step(context, shard, Cut(id, CutStep::Hold)).await? {
+                Response::Backup(BackupResponse::Holding(position)) => Ok((shard, position)),
+                response => panic!("Hold got response={response:?}"),
+            }
+        }))
+        .await?;
+        try_join_all(positions.into_iter().map(async |(shard, position)| {
+            delay_step().await;
+            capture_group(context, shard, id, CutStep::Resume(position)).await
+        }))
+        .await
+    };
+    match select(pin!(captures), pin!(chain.send_commands(context))).await {
+        Either::Left((captures, _)) => captures,
+        Either::Right(((), captures)) => captures.await,
+    }
 }
 
 /// Makes it likely that the cut holds work in progress.
