@@ -27,7 +27,7 @@ pub(super) struct Cursor {
     pub verified_generations: BTreeSet<u32>,
     /// A partition without an entry, such as that of a new shard, is read from its first event.
     pub positions: BTreeMap<ShardId, StreamPosition>,
-    /// The partitions that have not answered yet. Each starts at its oldest retained event.
+    /// The partitions that have not answered yet. During the first page, each starts at its oldest retained event.
     pub unstarted_partitions: BTreeSet<ShardId>,
 }
 

@@ -288,8 +288,9 @@ impl Reader<'_> {
         let (Expired { resume } | Lost { resume } | Rewound { resume }) = error;
         let is_unstarted = self.cursor.unstarted_partitions.contains(&shard);
         match error {
+            // Only the first page defines the oldest event. A later one cannot tell whether the missing
+            // events preceded it.
             _ if is_unstarted && self.options.cursor.is_none() => {}
-            _ if is_unstarted => self.record_reset(shard),
             Expired { .. } if self.options.skips_expired => self.record_reset(shard),
             Expired { .. } => {
                 return Err(StreamError::CursorExpired(format!(

@@ -362,6 +362,21 @@ async fn only_a_consumer_with_a_cursor_is_told_of_expired_events() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn events_expire_with_an_error_in_a_shard_that_was_unavailable_for_the_first_page() {
+    let (cluster, options) = (Cluster::new(2), &mut StreamOptions::default());
+    cluster.update_partition(2, |partition| partition.is_down = true);
+    assert_eq!(cluster.read_numbers(options).await, [0; 0]);
+    (0..4).for_each(|number| cluster.append_event(2, number));
+    cluster.update_partition(2, |partition| {
+        (partition.is_down, partition.expired_count) = (false, 2);
+    });
+    sleep(Duration::from_secs(1)).await;
+    assert!(matches!(cluster.read_page(options).await, Err(StreamError::CursorExpired(_))));
+    options.skips_expired = true;
+    assert_eq!(cluster.read_numbers(options).await, [2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn cursor_serves_the_members_whose_partitions_it_covers() {
     let cluster = Cluster::new(4);
     (1..=4).for_each(|shard| cluster.append_event(shard, 0));
