@@ -1,13 +1,6 @@
 //! Finds the cluster's nodes and shards, starting from the configured endpoints.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, channel::mpsc, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -38,29 +31,19 @@ pub(crate) struct Discovery {
     /// and behind a load balancer another node may answer there next.
     answered_addresses: Mutex<BTreeMap<NodeId, String>>,
     pub topology: watch::Sender<Arc<Topology>>,
-    /// The highest topology version in a node's frame.
-    announced_version: AtomicU64,
 }
 
 impl Discovery {
     pub async fn new(transport: Box<dyn Transport>, endpoints: Vec<String>) -> Result<Self> {
-        let (answered_addresses, topology, announced_version) = Default::default();
+        let (answered_addresses, topology) = Default::default();
         let discovery =
-            Self { transport, endpoints, answered_addresses, topology, announced_version };
+            Self { transport, endpoints, answered_addresses, topology };
         discovery.refresh_topology().await?;
         Ok(discovery)
     }
 
     pub fn get_topology(&self) -> Arc<Topology> {
         self.topology.borrow().clone()
-    }
-
-    pub fn record_announced_version(&self, version: u64) {
-        self.announced_version.fetch_max(version, Ordering::Relaxed);
-    }
-
-    pub fn is_topology_outdated(&self) -> bool {
-        self.announced_version.load(Ordering::Relaxed) > self.get_topology().version
     }
 
     pub fn get_address(&self, node: NodeId) -> Result<String> {

@@ -129,10 +129,7 @@ impl Driver {
         }
         match event {
             Event::Connected => self.dispatcher.handle_connected(now, node),
-            Event::Received(frame) => {
-                self.shared.discovery.record_announced_version(frame.topology_version);
-                self.dispatcher.handle_frame(now, node, frame);
-            }
+            Event::Received(frame) => self.dispatcher.handle_frame(now, node, frame),
             Event::Disconnected(error) => {
                 tracing::debug!(%node, %error, "connection lost");
                 self.connections.remove(&node);

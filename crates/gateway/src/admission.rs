@@ -115,6 +115,8 @@ pub(crate) fn admit_request(
         RequestBody::Shard(_, ShardRequest::ReadStream(read)) => {
             caller.check_stream(&read.stream)?
         }
+        // A stream's reader needs it, and the topology gives every token the same list.
+        RequestBody::Control(ControlRequest::ListShards) => {}
         _ if !caller.can_use_sessions() => {
             if !caller.get_principal_for(&body).is_operator {
                 let message = caller.describe_refusal(&body);

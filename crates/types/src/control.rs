@@ -209,6 +209,8 @@ pub enum ControlRequest {
     ConfirmBackup {
         unix_time_us: u64,
     },
+    /// Returns the committed `Shards`, unlike any node's copy of the cluster map.
+    ListShards,
 }
 
 /// A part of the cluster map that a later request can change back, or whose change can be refused
@@ -250,7 +252,7 @@ impl ControlRequest {
     pub fn check_permission(&self, principal: Principal) -> Result<(), RequestError> {
         let is_for_any_token = matches!(
             self,
-            Self::ResolveName { .. } | Self::GetNameHistory { .. } | Self::RemovePredecessor { .. }
+            Self::ListShards | Self::ResolveName { .. } | Self::GetNameHistory { .. } | Self::RemovePredecessor { .. }
         );
         if principal.is_operator || is_for_any_token {
             return Ok(());
@@ -281,6 +283,8 @@ pub enum ControlResponse {
     Sequence(u64),
     NameHistory(NameHistory),
     RecoveryPlan(Box<RecoveryPlan>),
+    /// Includes the control group.
+    Shards(Vec<ShardId>),
 }
 
 /// Where the idempotency keys are that were used before a name was last unbound.

@@ -131,7 +131,7 @@ async fn idle_client_does_not_report_the_end_before_it_has_read_a_new_shard() {
     cluster.run(&format!("deploy source event_source.wasm --shard {shard}"));
     append_events(&cluster, "source", 1);
     let page = client.read_stream("numbers", &StreamOptions::default()).await.unwrap();
-    assert!(page.has_more || page.events.len() == 1);
+    assert_eq!(page.events.len(), 1);
 }
 
 #[test]

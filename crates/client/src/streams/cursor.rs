@@ -31,13 +31,6 @@ pub(super) struct Cursor {
     pub unstarted_partitions: BTreeSet<ShardId>,
 }
 
-pub(super) fn find_member(
-    stream: &str,
-    options: &StreamOptions,
-) -> Result<StreamMember, StreamError> {
-    Ok(Cursor::from_options(stream, options)?.member)
-}
-
 impl Cursor {
     pub fn from_options(stream: &str, options: &StreamOptions) -> Result<Self, StreamError> {
         let Some(text) = &options.cursor else {

@@ -113,7 +113,8 @@ pub struct StreamPage {
     pub cursor: String,
     /// The next read can continue at once.
     pub has_more: bool,
-    /// The shards that did not answer. Later pages have their events.
+    /// The shards that did not answer. Later pages have their events. 0 is the control group, without
+    /// which a page that does not wait can lack a new shard.
     pub unavailable_partitions: Vec<ShardId>,
     /// The shards in which the cursor has skipped expired events or was rewound.
     pub reset_partitions: Vec<ShardId>,
@@ -194,20 +195,7 @@ impl Client {
         options: &StreamOptions,
     ) -> Result<StreamPage, StreamError> {
         let list_shards = || Vec::from_iter(self.get_topology().iter_kernel_shards());
-        // Only a node's frames announce new shards, and a member without partitions causes none.
-        if options.check_ranges().is_ok()
-            && let Ok(member) = cursor::find_member(name, options)
-            && !list_shards().into_iter().any(|shard| member.has_partition(shard))
-        {
-            self.refresh_topology().await?;
-        }
-        let shards = list_shards();
-        let mut page = self.read_stream_from(name, options, list_shards).await?;
-        // The answers can be the first news of a shard, whose events the page then lacks.
-        page.has_more |= self.get_discovery().is_topology_outdated()
-            && self.refresh_topology().await.is_err()
-            || list_shards() != shards;
-        Ok(page)
+        self.read_stream_from(name, options, list_shards).await
     }
 
     /// Like [`Self::read_stream`], for a transport whose topology lacks the shards.

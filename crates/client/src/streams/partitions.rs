@@ -18,7 +18,8 @@ use tokio::{
 use vatwork_api::ClientRequest;
 use vatwork_types::{
     ShardId,
-    request::{RequestBody, Response, ShardRequest},
+    control::{ControlRequest, ControlResponse},
+    request::{RequestBody, RequestError, Response, ShardRequest},
     streams::{StreamError, StreamPage, StreamPosition, StreamRead, StreamStart},
 };
 
@@ -40,6 +41,7 @@ pub(super) const MAX_CONCURRENT_PAGE_COUNT: usize = 16;
 
 pub(super) type PartitionResult = Result<std::result::Result<StreamPage, StreamError>>;
 type SendRead = dyn Fn(ShardId, StreamRead) -> BoxFuture<'static, PartitionResult> + Send + Sync;
+type SendList = dyn Fn() -> BoxFuture<'static, Result<Vec<ShardId>>> + Send + Sync;
 
 #[derive(Clone)]
 pub(super) struct Poll {
@@ -65,6 +67,9 @@ struct ShardHealth {
 
 pub(crate) struct PartitionRequests {
     send_read: Box<SendRead>,
+    send_list: Box<SendList>,
+    /// The control group's latest list of shards, with the time of its request.
+    shard_list: Mutex<Option<(Instant, Vec<ShardId>)>>,
     shards: Arc<Mutex<HashMap<ShardId, ShardHealth>>>,
     polls: Arc<Mutex<HashMap<PollKey, Poll>>>,
     page_permits: Semaphore,
@@ -72,36 +77,72 @@ pub(crate) struct PartitionRequests {
 
 impl PartitionRequests {
     pub fn from_submissions(submissions: mpsc::UnboundedSender<Submission>) -> Self {
-        Self::new(move |shard, read| {
-            let (body, reply) = (
-                RequestBody::Shard(shard, ShardRequest::ReadStream(read.into())),
-                Reply::new(None),
-            );
+        let send_request = move |body| {
+            let reply = Reply::new(None);
             // If the driver has stopped, dropping the submission fails its reply.
             let _ = submissions.send(Submission::new(
                 ClientRequest::Routed(body),
                 Timing::Immediate,
                 &reply,
             ));
-            Box::pin(async move {
-                match poll_fn(|context| reply.poll_result(context)).await? {
+            poll_fn(move |context| reply.poll_result(context))
+        };
+        let send_list_request = send_request.clone();
+        Self::new(
+            move |shard, read| {
+                let body = RequestBody::Shard(shard, ShardRequest::ReadStream(read.into()));
+                Box::pin(send_request(body).map(|result| match result? {
                     Response::Stream(result) => Ok(*result),
                     response => Err(Error::from_unexpected_response(response)),
-                }
-            })
-        })
+                }))
+            },
+            move || {
+                let body = RequestBody::Control(ControlRequest::ListShards);
+                Box::pin(send_list_request(body).map(|result| {
+                    let response = result?;
+                    if let Response::Control(body) = &response
+                        && let ControlResponse::Shards(shards) = &**body
+                    {
+                        return Ok(shards.clone());
+                    }
+                    Err(Error::from_unexpected_response(response))
+                }))
+            },
+        )
     }
 
-    /// The futures of `send_read` must not keep the client alive.
+    /// The futures of `send_read` and `send_list` must not keep the client alive.
     pub(super) fn new(
         send_read: impl Fn(ShardId, StreamRead) -> BoxFuture<'static, PartitionResult>
         + Send
         + Sync
         + 'static,
+        send_list: impl Fn() -> BoxFuture<'static, Result<Vec<ShardId>>> + Send + Sync + 'static,
     ) -> Self {
-        let ((shards, polls), page_permits) =
-            (Default::default(), Semaphore::new(MAX_CONCURRENT_PAGE_COUNT));
-        Self { send_read: Box::new(send_read), shards, polls, page_permits }
+        let (shard_list, shards, polls) = Default::default();
+        let (send_read, send_list) = (Box::new(send_read), Box::new(send_list));
+        let page_permits = Semaphore::new(MAX_CONCURRENT_PAGE_COUNT);
+        Self { send_read, send_list, shard_list, shards, polls, page_permits }
+    }
+
+    /// Returns every shard that existed `max_age` ago, or `None` if the control group is unavailable.
+    pub(super) async fn list_committed_shards(
+        &self,
+        max_age: Duration,
+    ) -> Result<Option<Vec<ShardId>>> {
+        let start_time = Instant::now();
+        if let Some((time, shards)) = &*self.shard_list.lock()
+            && time.elapsed() < max_age
+        {
+            return Ok(Some(shards.clone()));
+        }
+        let shards = match self.send_request(ShardId::CONTROL, || (self.send_list)()).await {
+            // The reads of the partitions report a refusal that concerns them too.
+            None | Some(Err(Error::Refused(RequestError::Conflict { .. }))) => return Ok(None),
+            Some(result) => result?,
+        };
+        *self.shard_list.lock() = Some((start_time, shards.clone()));
+        Ok(Some(shards))
     }
 
     /// Hold it while fetching events, but not while waiting for one.
@@ -115,11 +156,20 @@ impl PartitionRequests {
         shard: ShardId,
         read: StreamRead,
     ) -> Option<PartitionResult> {
+        self.send_request(shard, || (self.send_read)(shard, read)).await
+    }
+
+    /// `None` if `shard` is unavailable.
+    async fn send_request<T: Send + 'static>(
+        &self,
+        shard: ShardId,
+        send: impl FnOnce() -> BoxFuture<'static, Result<T>>,
+    ) -> Option<Result<T>> {
         let health = self.shards.lock().get(&shard).copied().unwrap_or_default();
         if health.overdue_count > 0 {
             return None;
         }
-        let (answer, start_time) = ((self.send_read)(shard, read), Instant::now());
+        let (answer, start_time) = (send(), Instant::now());
         let ((sender, receiver), shards) = (oneshot::channel(), self.shards.clone());
         // A task, so that a cancelled read also marks its shard.
         tokio::spawn(async move {

@@ -25,7 +25,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::{
     StreamError, StreamEvent, StreamOptions, StreamPage, StreamStart,
     cursor::Cursor,
-    partitions::{PartitionRequests, Poll, PollKey},
+    partitions::{POLL_WAIT, PartitionRequests, Poll, PollKey},
 };
 use crate::Error;
 
@@ -47,14 +47,24 @@ pub(super) async fn read_page(
     requests: &PartitionRequests,
     stream: &str,
     options: &StreamOptions,
-    list_shards: impl Fn() -> Vec<ShardId>,
+    list_cached_shards: impl Fn() -> Vec<ShardId>,
 ) -> Result<StreamPage, StreamError> {
     vatwork_abi::check_stream_name(stream).map_err(|message| RequestError::Invalid { message })?;
     options.check_ranges()?;
     let cursor = Cursor::from_options(stream, options)?;
     let deadline = Instant::now() + options.wait;
     let mut reader = Reader { requests, stream, options, cursor, page: StreamPage::default() };
+    // A cached map can lack a shard. A page that waits makes no claim to have reached the end, so only
+    // its delay depends on the age of the list.
+    let needs_all_shards = options.cursor.is_none() || options.wait.is_zero();
+    let max_list_age = if needs_all_shards { Duration::ZERO } else { POLL_WAIT };
+    let committed_shards = requests.list_committed_shards(max_list_age).await?;
+    let list_shards =
+        || [list_cached_shards(), committed_shards.clone().unwrap_or_default()].concat();
     if options.cursor.is_none() {
+        if options.start == StreamStart::End && committed_shards.is_none() {
+            return Err(describe_unknown_end(stream, ShardId::CONTROL));
+        }
         reader.set_start(reader.list_partitions(list_shards())).await?;
     }
     let mut uses_polls = !options.wait.is_zero();
@@ -97,7 +107,17 @@ pub(super) async fn read_page(
         );
         wait_for_polls(polls, deadline.min(Instant::now() + RECHECK_INTERVAL)).await;
     }
+    if options.wait.is_zero() && committed_shards.is_none() {
+        reader.page.unavailable_partitions.insert(0, ShardId::CONTROL);
+    }
     Ok(StreamPage { cursor: reader.cursor.to_text(), ..reader.page })
+}
+
+fn describe_unknown_end(stream: &str, shard: ShardId) -> StreamError {
+    StreamError::Unavailable(format!(
+        "the end of stream={stream:?} is unknown while shard={shard} is unavailable; repeat the \
+         read, or start at the oldest event"
+    ))
 }
 
 async fn wait_for_polls(polls: Vec<Poll>, deadline: Instant) {
@@ -192,11 +212,7 @@ impl Reader<'_> {
                 Answer::NoSuchShard => {}
                 // A later answer would skip the events that were appended in between.
                 Answer::Unavailable | Answer::Refused(_) => {
-                    return Err(StreamError::Unavailable(format!(
-                        "the end of stream={:?} is unknown while shard={shard} is unavailable; \
-                         repeat the read, or start at the oldest event",
-                        self.stream
-                    )));
+                    return Err(describe_unknown_end(self.stream, shard));
                 }
             }
         }

@@ -32,6 +32,9 @@ struct Partition {
 #[derive(Clone, Default)]
 struct State {
     partitions: BTreeMap<ShardId, Partition>,
+    is_control_down: bool,
+    /// The shards that the reader's cached map lacks.
+    uncached_shards: BTreeSet<ShardId>,
     generation: u32,
     time_us: u64,
     request_count: usize,
@@ -101,10 +104,11 @@ impl Cluster {
         let partitions =
             (1..=shard_count).map(|shard| (ShardId(shard), Partition::default())).collect();
         let state = Arc::new(Mutex::new(State { partitions, ..State::default() }));
-        let shared_state = state.clone();
-        let requests = PartitionRequests::new(move |shard, read| {
-            Box::pin(serve_read(shared_state.clone(), shard, read))
-        });
+        let (read_state, list_state) = (state.clone(), state.clone());
+        let requests = PartitionRequests::new(
+            move |shard, read| Box::pin(serve_read(read_state.clone(), shard, read)),
+            move || Box::pin(serve_list(list_state.clone())),
+        );
         Self { state, requests }
     }
 
@@ -135,7 +139,11 @@ impl Cluster {
     }
 
     async fn read_page(&self, options: &StreamOptions) -> Result<StreamPage, StreamError> {
-        let list_shards = || self.state.lock().partitions.keys().copied().collect();
+        let list_shards = || {
+            let state = self.state.lock();
+            let shards = state.partitions.keys().copied();
+            shards.filter(|shard| !state.uncached_shards.contains(shard)).collect()
+        };
         reader::read_page(&self.requests, STREAM, options, list_shards).await
     }
 
@@ -145,6 +153,13 @@ impl Cluster {
         options.cursor = Some(page.cursor);
         page.events.iter().map(|event| event.decode_body().unwrap()).collect()
     }
+}
+
+async fn serve_list(state: Arc<Mutex<State>>) -> Result<Vec<ShardId>, Error> {
+    while state.lock().is_control_down {
+        sleep(Duration::from_millis(20)).await;
+    }
+    Ok(state.lock().partitions.keys().copied().collect())
 }
 
 async fn serve_read(state: Arc<Mutex<State>>, shard: ShardId, read: StreamRead) -> PartitionResult {
@@ -374,6 +389,38 @@ async fn events_expire_with_an_error_in_a_shard_that_was_unavailable_for_the_fir
     assert!(matches!(cluster.read_page(options).await, Err(StreamError::CursorExpired(_))));
     options.skips_expired = true;
     assert_eq!(cluster.read_numbers(options).await, [2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shard_that_the_cached_map_lacks_is_part_of_the_end_and_of_every_final_page() {
+    let (cluster, follower) = (Cluster::new(1), &mut create_follower_options());
+    assert_eq!(cluster.read_numbers(follower).await, [0; 0]);
+    cluster.state.lock().uncached_shards.insert(ShardId(3));
+    cluster.append_event(3, 1);
+    let from_end = &mut StreamOptions { start: StreamStart::End, ..StreamOptions::default() };
+    assert_eq!(cluster.read_numbers(from_end).await, [0; 0]);
+    cluster.append_event(3, 2);
+    assert_eq!(cluster.read_numbers(from_end).await, [2]);
+    assert_eq!(cluster.read_numbers(&mut StreamOptions::default()).await, [1, 2]);
+
+    cluster.state.lock().uncached_shards.insert(ShardId(4));
+    cluster.append_event(4, 3);
+    sleep(POLL_WAIT).await;
+    assert_eq!(cluster.read_numbers(follower).await, [1, 2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_the_control_group_events_are_read_but_the_end_is_unknown() {
+    let cluster = Cluster::new(1);
+    cluster.append_event(1, 1);
+    cluster.state.lock().is_control_down = true;
+    let page = cluster.read_page(&StreamOptions::default()).await.unwrap();
+    assert_eq!((page.events.len(), page.unavailable_partitions), (1, vec![ShardId::CONTROL]));
+    let start_time = Instant::now();
+    assert_eq!(cluster.read_numbers(&mut create_follower_options()).await, [1]);
+    assert!(start_time.elapsed() < Duration::from_millis(100));
+    let from_end = StreamOptions { start: StreamStart::End, ..StreamOptions::default() };
+    assert!(matches!(cluster.read_page(&from_end).await, Err(StreamError::Unavailable(_))));
 }
 
 #[tokio::test(start_paused = true)]

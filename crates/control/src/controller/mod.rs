@@ -315,6 +315,9 @@ impl Controller {
             ControlRequest::GetCommittedClusterMap => {
                 result = Some(ControlResponse::ClusterMap(Box::new(self.map.clone())))
             }
+            ControlRequest::ListShards => {
+                result = Some(ControlResponse::Shards(self.map.shards.keys().copied().collect()))
+            }
             ControlRequest::AllocateSequence => result = Some(self.allocate_sequence()),
             ControlRequest::Sequenced { sequence, request } => {
                 self.admit_sequence(sequence, &request)?;

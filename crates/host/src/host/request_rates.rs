@@ -56,6 +56,7 @@ fn get_interval(body: &RequestBody) -> Option<Duration> {
         RequestBody::Control(
             ControlRequest::RecordActions(_) | ControlRequest::RecordShardActions(_),
         ) => None,
+        RequestBody::Control(ControlRequest::ListShards) => None,
         RequestBody::Control(_) => Some(QUERY_INTERVAL),
         RequestBody::Backup(
             _,
