@@ -2,9 +2,11 @@
 //!
 //! ```text
 //! "vc1_" base64url( postcard(Cursor) | xxh3_64 of those bytes, little-endian )
+//! "vc1_" base64url( postcard(Cursor) | postcard(Cursor::ancestors) | xxh3_64 of those bytes )
 //! ```
 //!
 //! Consumers store the text for ever, so a change to [`Cursor`] needs a new prefix and a decoder for this one.
+//! Only the second form has ancestors, which release 0.4 ignores.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +20,8 @@ use super::{StreamError, StreamMember, StreamOptions};
 const PREFIX: &str = "vc1_";
 /// Enough for 5,000 shards.
 const MAX_TEXT_BYTES: usize = 256 << 10;
+/// In each partition. A rewind beyond the oldest repeats events.
+const MAX_ANCESTOR_COUNT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Cursor {
@@ -29,12 +33,16 @@ pub(super) struct Cursor {
     pub positions: BTreeMap<ShardId, StreamPosition>,
     /// The partitions that have not answered yet. During the first page, each starts at its oldest retained event.
     pub unstarted_partitions: BTreeSet<ShardId>,
+    /// The last position in each earlier generation, oldest first. A shard cannot tell where a generation
+    /// that it lacks has branched from its own history.
+    #[serde(skip)]
+    ancestors: BTreeMap<ShardId, Vec<StreamPosition>>,
 }
 
 impl Cursor {
     pub fn from_options(stream: &str, options: &StreamOptions) -> Result<Self, StreamError> {
         let Some(text) = &options.cursor else {
-            let (verified_generations, positions, unstarted_partitions) = Default::default();
+            let (verified_generations, positions, unstarted_partitions, ancestors) = Default::default();
             let (stream, member) =
                 (stream.to_owned(), options.member.unwrap_or(StreamMember::WHOLE));
             return Ok(Self {
@@ -43,6 +51,7 @@ impl Cursor {
                 verified_generations,
                 positions,
                 unstarted_partitions,
+                ancestors,
             });
         };
         Self::from_text(text)
@@ -72,9 +81,17 @@ impl Cursor {
         let bytes = BASE64.decode(encoding).unwrap_or_default();
         (bytes.split_last_chunk())
             .filter(|(payload, checksum)| xxh3_64(payload).to_le_bytes() == **checksum)
-            .and_then(|(payload, _)| postcard::from_bytes::<Self>(payload).ok())
+            .and_then(|(payload, _)| Self::from_bytes(payload))
             .filter(|cursor| cursor.member.index < cursor.member.count)
             .ok_or_else(|| "its checksum does not match, so it is truncated or altered".to_owned())
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (mut cursor, suffix) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        if !suffix.is_empty() {
+            cursor.ancestors = postcard::from_bytes(suffix).ok()?;
+        }
+        Some(cursor)
     }
 
     fn restrict_to(mut self, stream: &str, member: Option<StreamMember>) -> Result<Self, String> {
@@ -91,6 +108,7 @@ impl Cursor {
         self.member = member;
         self.positions.retain(|shard, _| member.has_partition(*shard));
         self.unstarted_partitions.retain(|shard| member.has_partition(*shard));
+        self.ancestors.retain(|shard, _| member.has_partition(*shard));
         Ok(self)
     }
 
@@ -98,7 +116,34 @@ impl Cursor {
         self.positions.get(&shard).copied().unwrap_or(StreamPosition::START)
     }
 
+    /// `position` must follow the present one in the same history.
     pub fn set_position(&mut self, shard: ShardId, position: StreamPosition) {
+        let previous = self.get_position(shard);
+        if previous != StreamPosition::START && previous.epoch.0 >> 32 != position.epoch.0 >> 32 {
+            let ancestors = self.ancestors.entry(shard).or_default();
+            ancestors.push(previous);
+            ancestors.drain(..ancestors.len().saturating_sub(MAX_ANCESTOR_COUNT));
+        }
+        self.store_position(shard, position);
+    }
+
+    /// Moves back to `resume`, or to the newest ancestor if the shard lacks the whole generation of the
+    /// present position. The shard may refuse that ancestor too.
+    pub fn rewind_position(&mut self, shard: ShardId, mut resume: StreamPosition) {
+        if resume == StreamPosition::START {
+            resume = self.ancestors.get_mut(&shard).and_then(Vec::pop).unwrap_or(resume);
+            self.ancestors.retain(|_, ancestors| !ancestors.is_empty());
+        }
+        self.store_position(shard, resume);
+    }
+
+    pub fn remove_partition(&mut self, shard: ShardId) {
+        self.positions.remove(&shard);
+        self.unstarted_partitions.remove(&shard);
+        self.ancestors.remove(&shard);
+    }
+
+    fn store_position(&mut self, shard: ShardId, position: StreamPosition) {
         match position == StreamPosition::START {
             true => self.positions.remove(&shard),
             false => self.positions.insert(shard, position),
@@ -107,6 +152,9 @@ impl Cursor {
 
     pub fn to_text(&self) -> String {
         let mut bytes = postcard::to_stdvec(self).expect("a cursor is serializable");
+        if !self.ancestors.is_empty() {
+            bytes.extend(postcard::to_stdvec(&self.ancestors).expect("a cursor is serializable"));
+        }
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         PREFIX.to_owned() + &BASE64.encode(bytes)
     }

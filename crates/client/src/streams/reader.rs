@@ -289,8 +289,7 @@ impl Reader<'_> {
         if self.cursor.positions.contains_key(&shard) {
             self.accept_rewind(shard, "it follows events of a shard that this cluster lacks")?;
         }
-        self.cursor.positions.remove(&shard);
-        self.cursor.unstarted_partitions.remove(&shard);
+        self.cursor.remove_partition(shard);
         Ok(())
     }
 
@@ -324,11 +323,14 @@ impl Reader<'_> {
                 self.accept_rewind(shard, "events after it may have been lost when the shard was replaced")?
             }
         }
-        self.cursor.set_position(shard, resume);
+        match error {
+            Rewound { .. } => self.cursor.rewind_position(shard, resume),
+            Expired { .. } | Lost { .. } => self.cursor.set_position(shard, resume),
+        }
         // More events can expire before the next request arrives.
         Ok(match error {
             Expired { .. } => streams::StreamStart::Oldest,
-            Lost { .. } | Rewound { .. } => streams::StreamStart::After(resume),
+            Lost { .. } | Rewound { .. } => streams::StreamStart::After(self.cursor.get_position(shard)),
         })
     }
 

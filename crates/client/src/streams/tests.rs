@@ -61,7 +61,8 @@ impl State {
             streams::StreamStart::After(position) => {
                 let start = position.sequence as usize;
                 if start > events.len() || get_position(start) != position {
-                    let count = events.partition_point(|event| event.0.epoch == position.epoch);
+                    let index = events.iter().rposition(|event| event.0.epoch == position.epoch);
+                    let count = index.map_or(0, |index| index + 1);
                     return Some(Ok(Err(streams::StreamError::Rewound {
                         resume: get_position(count),
                     })));
@@ -346,6 +347,32 @@ async fn restore_withholds_all_events_until_each_position_is_verified() {
     let page = cluster.read_page(options).await.unwrap();
     assert_eq!((page.events.len(), page.reset_partitions), (2, vec![ShardId(2)]));
     assert_ne!(page.events[1].id, undone_page.events[0].id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewind_past_whole_generations_repeats_and_skips_no_event() {
+    for (backup_index, expected) in [(0, &[9][..]), (1, &[9]), (2, &[3, 9])] {
+        let (cluster, options) = (Cluster::new(1), &mut StreamOptions::default());
+        let backups = [1, 2, 3].map(|number| {
+            cluster.append_event(1, number);
+            cluster.state.lock().clone()
+        });
+        cluster.restore_state(&backups[1]);
+        for (number, expected) in [(4, &[1, 2, 4][..]), (5, &[5])] {
+            cluster.append_event(1, number);
+            assert_eq!(cluster.read_numbers(options).await, expected);
+            let backup = cluster.state.lock().clone();
+            cluster.restore_state(&backup);
+        }
+
+        cluster.restore_state(&backups[backup_index]);
+        cluster.append_event(1, 9);
+        assert!(matches!(cluster.read_page(options).await, Err(StreamError::CursorInvalidated(_))));
+        options.allows_rewind = true;
+        let mut numbers = cluster.read_numbers(options).await;
+        numbers.extend(cluster.read_numbers(options).await);
+        assert_eq!(numbers, expected, "backup_index={backup_index}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -105,7 +105,9 @@ impl Kernel {
         if position == StreamPosition::START || last_sequence >= Some(position.sequence) {
             return Ok(());
         }
-        // Only the epochs of one generation have an order.
+        // Only the epochs of one generation have an order. Unless that generation has ended here, an unknown
+        // epoch of it is another cluster's: all clusters begin with the same generation.
+        let has_ended = u64::from(self.names.get_generation()) != epoch.0 >> 32;
         let epoch_ends = self.store.scan_prefix::<StreamEpochKey>(()).into_iter();
         let resume = epoch_ends
             .map(|(StreamEpochKey(epoch), sequence)| StreamPosition {
@@ -113,7 +115,8 @@ impl Kernel {
                 sequence,
             })
             .chain([end])
-            .filter(|known| known.epoch.0 >> 32 == epoch.0 >> 32 && known.epoch <= epoch)
+            .filter(|known| known.epoch.0 >> 32 == epoch.0 >> 32)
+            .filter(|known| known.epoch == epoch || (has_ended && known.epoch < epoch))
             .filter(|known| known.sequence < position.sequence)
             .max_by_key(|known| known.sequence);
         Err(StreamError::Rewound { resume: resume.unwrap_or(StreamPosition::START) })

@@ -94,6 +94,18 @@ fn restore_keeps_the_positions_in_its_backup_and_refuses_later_ones() {
     assert_eq!(result, Err(StreamError::Rewound { resume: StreamPosition::START }));
 }
 
+#[test]
+fn position_of_another_cluster_resumes_at_the_first_event() {
+    let mut client = Client::new(1);
+    let root = spawn_producer(&mut client, 1).root;
+    append_trades(&mut client, root, &[1, 2]);
+    let end = read_trades(&mut client, 1).1;
+    let epoch = vatwork_types::Epoch(end.epoch.0 + 1000);
+    let position = StreamPosition { epoch, sequence: end.sequence + 5 };
+    let result = read_page(&mut client, 1, create_read(position));
+    assert_eq!(result, Err(StreamError::Rewound { resume: StreamPosition::START }));
+}
+
 /// The forced replica has uncommitted events of a deposed leader, with the generation and the numbers of other events.
 #[test]
 fn position_of_another_branch_of_the_same_generation_is_refused() {
