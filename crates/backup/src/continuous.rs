@@ -1,7 +1,8 @@
 //! Keeps a [directory](crate::directory) current with the cuts of a change feed.
 //!
 //! Invariant: the cluster is told of a cut only once that is durable, and only after the feed has
-//! found that the directory belongs to the cluster's history.
+//! found that the directory belongs to the cluster's history. No cut follows one that a rewind of
+//! the cluster has undone, because the newest cut must hold every released event.
 
 use std::{
     collections::BTreeMap,
@@ -15,14 +16,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Context, Error, Result, anyhow, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use vatwork_control::is_archived_row;
-use vatwork_kernel::parse_stream_end;
+use vatwork_kernel::{parse_stream_end, parse_stream_epoch_end};
+use vatwork_replication::get_history_number;
 use vatwork_types::{
     ShardId,
+    backup::BackupDirectoryId,
     state::{Write, WriteSet},
     streams::StreamPosition,
 };
@@ -33,20 +36,21 @@ use crate::{
     confirmations::{Confirmations, create_confirmations, send_confirmations},
     directory::{BackgroundJob, DirectoryWriter, PendingCut},
     feed::{ChangeFeed, CutDescription, FeedCheckpoint, is_retryable},
-    primary::approve_confirmations,
+    primary::PrimaryRole,
 };
 
 /// Each cut briefly holds every shard's responses. This leaves time for a cut and a failed attempt
 /// before the previous cut is 5 s old.
-pub(crate) const CUT_INTERVAL: Duration = Duration::from_secs(2);
+const CUT_INTERVAL: Duration = Duration::from_secs(2);
 /// A merge also verifies the files, so only a directory with few changes needs this.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(3600);
-pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(200);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum BackupRole {
-    /// Confirms its cuts to the cluster, which then releases their events.
-    Primary,
+    /// Confirms its cuts to the cluster, which then releases their events. Unless it `takes_over`,
+    /// it fails if another directory has had this role.
+    Primary { takes_over: bool },
     /// Confirms nothing.
     Secondary,
 }
@@ -73,6 +77,28 @@ struct ResumeState {
     stream_ends: BTreeMap<ShardId, StreamPosition>,
 }
 
+impl ResumeState {
+    /// Fails if a forced recovery or a rollback of disks lies between this cut and `next`.
+    fn check_successor(&self, next: &FeedCheckpoint) -> Result<()> {
+        for (&shard, position) in &self.checkpoint.positions {
+            let Some(next_position) = next.positions.get(&shard) else { continue };
+            if get_history_number(next_position.term) != get_history_number(position.term)
+                || next_position.index < position.index
+            {
+                return Err(describe_rewind(shard));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn describe_rewind(shard: ShardId) -> Error {
+    anyhow!(
+        "shard={shard} was recovered or rolled back after the newest cut, which may hold commits that \
+         the cluster has lost; keep it for restores, and name a new directory with --take-over"
+    )
+}
+
 pub struct ContinuousBackup<'a> {
     /// Stops before `writer` releases its lock.
     job: Option<JobThread>,
@@ -84,10 +110,10 @@ pub struct ContinuousBackup<'a> {
 
 impl<'a> ContinuousBackup<'a> {
     /// Locks the directory at `path` and verifies its newest cut. Cuts stay restorable until they
-    /// are older than the newest one by `retention`.
+    /// are older than the newest one by `retention`, which defaults to the directory's previous one.
     pub fn open(
         path: &Path,
-        retention: Duration,
+        retention: Option<Duration>,
         report_event: &'a dyn Fn(BackupEvent<'_>),
     ) -> Result<Self> {
         let writer = DirectoryWriter::open(path, retention)?;
@@ -107,12 +133,8 @@ impl<'a> ContinuousBackup<'a> {
     /// Ends only with an error that a repetition would not avoid. It can be cancelled at any time.
     pub async fn run(&mut self, cluster: Cluster<'_>, role: BackupRole) -> Result<Infallible> {
         let (sender, receiver) = watch::channel(Confirmations::new());
-        let (cut_sender, cut_receiver) = watch::channel(Default::default());
-        let opened_time_us = self.writer.get_newest_cut().map_or(0, |(time_us, _)| time_us);
-        let approval = approve_confirmations(cluster, opened_time_us, cut_receiver, &sender);
         tokio::select! {
-            result = self.copy_cuts(cluster, &cut_sender) => result,
-            result = approval, if role == BackupRole::Primary => result,
+            result = self.copy_cuts(cluster, role, &sender) => result,
             () = send_confirmations(cluster, receiver) => unreachable!("the sender exists"),
         }
     }
@@ -120,7 +142,8 @@ impl<'a> ContinuousBackup<'a> {
     async fn copy_cuts(
         &mut self,
         cluster: Cluster<'_>,
-        durable_cuts: &watch::Sender<(u64, Confirmations)>,
+        role: BackupRole,
+        confirmations: &watch::Sender<Confirmations>,
     ) -> Result<Infallible> {
         let mut feed = loop {
             match self.open_feed(cluster).await {
@@ -130,20 +153,42 @@ impl<'a> ContinuousBackup<'a> {
             tokio::time::sleep(RETRY_DELAY).await;
         };
         self.writer.discard_uncommitted_files()?;
-        let mut next_cut_time = Instant::now();
+        self.writer.store_settings()?;
+        let mut primary_role = match role {
+            BackupRole::Primary { takes_over } => {
+                Some(PrimaryRole::new(self.writer.get_id()?, takes_over))
+            }
+            BackupRole::Secondary => None,
+        };
+        // The directory that the newest cut of this process names.
+        let (mut primary_backup, mut next_cut_time) = (None, Instant::now());
         loop {
             self.maintain_files()?;
-            if let Some(((unix_time_us, _), state)) =
-                self.writer.get_newest_cut().zip(self.state.as_ref())
-                && !self.writer.needs_base()
-            {
-                let confirmations = create_confirmations(unix_time_us, &state.stream_ends);
-                durable_cuts.send_replace((unix_time_us, confirmations));
+            if let Some(role) = &mut primary_role {
+                while !role.is_named_by(primary_backup) {
+                    match role.claim_role(cluster).await {
+                        Ok(()) => primary_backup = Some(self.writer.get_id()?),
+                        Err(error) => {
+                            self.handle_failure(error)?;
+                            tokio::time::sleep(RETRY_DELAY).await;
+                        }
+                    }
+                }
+                if let Some(((unix_time_us, _), state)) =
+                    self.writer.get_newest_cut().zip(self.state.as_ref())
+                    && !self.writer.needs_base()
+                {
+                    confirmations
+                        .send_replace(create_confirmations(unix_time_us, &state.stream_ends));
+                }
             }
             tokio::time::sleep_until(next_cut_time.into()).await;
             let start_time = Instant::now();
             next_cut_time = match self.copy_cut(&mut feed).await {
-                Ok(()) => start_time + CUT_INTERVAL,
+                Ok(directory) => {
+                    primary_backup = directory;
+                    start_time + CUT_INTERVAL
+                }
                 Err(error) => self.handle_failure(error).map(|()| start_time + RETRY_DELAY)?,
             };
         }
@@ -157,27 +202,37 @@ impl<'a> ContinuousBackup<'a> {
         Ok(feed)
     }
 
-    async fn copy_cut(&mut self, feed: &mut ChangeFeed<'_>) -> Result<()> {
+    /// Returns the primary directory at the time of the cut.
+    async fn copy_cut(&mut self, feed: &mut ChangeFeed<'_>) -> Result<Option<BackupDirectoryId>> {
         let is_base = self.writer.needs_base();
         if let Some(state) = self.state.as_ref().filter(|_| is_base) {
             feed.check_checkpoint(&state.checkpoint).await?;
         }
         let previous = self.state.as_ref().filter(|_| !is_base);
-        let create_sink = |CutDescription { header, image_groups, .. }: &CutDescription| {
+        let create_sink = |CutDescription { header, image_groups, checkpoint, .. }: &CutDescription| {
+            let mut unverified_ends = BTreeMap::new();
+            if let Some(state) = &self.state {
+                state.check_successor(checkpoint)?;
+                unverified_ends.clone_from(&state.stream_ends);
+                unverified_ends.retain(|shard, _| image_groups.contains(shard));
+            }
             let mut stream_ends =
                 previous.map(|state| state.stream_ends.clone()).unwrap_or_default();
             stream_ends
                 .retain(|shard, _| header.shards.contains(shard) && !image_groups.contains(shard));
             let cut = self.writer.begin_cut(header.clone(), image_groups)?;
-            Ok(CutSink { cut, is_base, stream_ends })
+            Ok(CutSink { cut, is_base, stream_ends, unverified_ends })
         };
-        let (CutSink { cut, stream_ends, .. }, CutDescription { checkpoint, .. }) =
+        let (CutSink { cut, stream_ends, unverified_ends, .. }, description) =
             feed.capture_cut(previous.map(|state| &state.checkpoint), create_sink).await?;
-        let state = ResumeState { checkpoint, stream_ends };
+        if let Some(&shard) = unverified_ends.keys().next() {
+            return Err(describe_rewind(shard));
+        }
+        let state = ResumeState { checkpoint: description.checkpoint, stream_ends };
         let unix_time_us = self.writer.commit_cut(cut, postcard::to_stdvec(&state)?)?;
         self.state = Some(state);
         (self.report_event)(BackupEvent::Committed { unix_time_us });
-        Ok(())
+        Ok(description.primary_backup)
     }
 
     fn handle_failure(&self, error: Error) -> Result<()> {
@@ -216,6 +271,8 @@ struct CutSink {
     cut: PendingCut,
     is_base: bool,
     stream_ends: BTreeMap<ShardId, StreamPosition>,
+    /// The previous cut's ends that their shards' images have not yet been found to contain.
+    unverified_ends: BTreeMap<ShardId, StreamPosition>,
 }
 
 impl ChunkSink for CutSink {
@@ -238,6 +295,13 @@ impl ChunkSink for CutSink {
             WriteSet::visit_writes(&chunk, |write| {
                 if let Write::Put { key, value } | Write::Insert { key, value } = write {
                     self.stream_ends.extend(parse_stream_end(key, value).map(|end| (shard, end)));
+                    if let Some(previous_end) = self.unverified_ends.get(&shard)
+                        && let Some(end) = parse_stream_epoch_end(key, value)
+                        && end.epoch == previous_end.epoch
+                        && end.sequence >= previous_end.sequence
+                    {
+                        self.unverified_ends.remove(&shard);
+                    }
                 }
             })?;
         }
@@ -289,6 +353,7 @@ mod tests {
     fn encodings_are_pinned() {
         let mut pins = vatwork_pins::Pins::default();
         pins.add_stored::<crate::directory::Head>("head");
+        pins.add_stored::<crate::directory::Settings>("settings");
         pins.add_stored::<super::ResumeState>("resume state");
         pins.assert_pinned("backup_directory");
     }

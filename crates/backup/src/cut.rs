@@ -29,7 +29,7 @@ use vatwork_types::{
     request::RequestError,
 };
 
-use crate::{Cluster, archive::Header, clock::get_unix_time_us, cluster::check_cluster_version};
+use crate::{Cluster, archive::Header, clock::{choose_clock_offset_us, get_unix_time_us}, cluster::check_cluster_version};
 
 /// A hold lasts until the slowest leader has answered, so it is postponed while one takes this much
 /// longer than the median.
@@ -143,8 +143,7 @@ impl<'a> Cut<'a> {
     /// Succeeds only if the captures are consistent. The header has the instant of the cut.
     pub async fn capture_groups(&mut self, plan: &CutPlan<'_>) -> Result<(Header, ClusterOutline)> {
         let groups = list_groups(plan.shards);
-        self.prepare_groups(&groups, plan).await?;
-        let unix_time_us = get_unix_time_us();
+        let unix_time_us = self.prepare_groups(&groups, plan).await?;
         let positions = try_join_all(groups.iter().map(async |&shard| {
             match self.run_step(shard, CutStep::Hold).await? {
                 Some(BackupResponse::Holding(position)) => anyhow::Ok((shard, position)),
@@ -170,12 +169,17 @@ impl<'a> Cut<'a> {
         Ok((Header { unix_time_us, shards, generations }, outline))
     }
 
-    /// Follows changes of leader, and waits out stalls, while no group holds a response.
+    /// Follows changes of leader, and waits out stalls, while no group holds a response. Returns
+    /// the date of the cut.
     async fn prepare_groups(
         &mut self,
         groups: &BTreeSet<ShardId>,
         plan: &CutPlan<'_>,
-    ) -> Result<()> {
+    ) -> Result<u64> {
+        // One reading, so that a step of the clock cannot separate it from the leaders' readings.
+        let (origin, origin_time_us) = (Instant::now(), get_unix_time_us());
+        let get_own_time_us = |time: Instant| origin_time_us + (time - origin).as_micros() as u64;
+        let mut offsets_us = BTreeMap::new();
         for round in 1..=MAX_STATUS_ROUND_COUNT {
             let start_time = Instant::now();
             let mut answers = try_join_all(groups.iter().map(async |&shard| {
@@ -183,6 +187,10 @@ impl<'a> Cut<'a> {
                 anyhow::Ok((start_time.elapsed(), shard, status))
             }))
             .await?;
+            for &(latency, _, status) in &answers {
+                let own_time_us = get_own_time_us(start_time + latency);
+                offsets_us.insert(status.leader, status.unix_time_us as i64 - own_time_us as i64);
+            }
             let throttle_ms = answers.iter().map(|(.., status)| status.throttle_ms).max();
             if let Some(throttle_ms @ 1..) = throttle_ms.filter(|_| plan.obeys_throttle) {
                 bail!(AttemptError::Throttled(Duration::from_millis(throttle_ms.into())));
@@ -206,7 +214,8 @@ impl<'a> Cut<'a> {
             }))
             .await?;
         }
-        Ok(())
+        let offset_us = choose_clock_offset_us(offsets_us.into_values());
+        Ok(get_own_time_us(Instant::now()).saturating_add_signed(offset_us))
     }
 
     fn check_shards(&self, plan: &CutPlan<'_>) -> Result<()> {

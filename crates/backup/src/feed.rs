@@ -25,7 +25,7 @@ use vatwork_control::ClusterOutline;
 use vatwork_kernel::CutError;
 use vatwork_types::{
     NodeId, ShardId,
-    backup::{BackupRequest, BackupResponse, CutId, FEED_TIMEOUT, FeedId, FeedStep, LogPosition},
+    backup::{BackupDirectoryId, BackupRequest, BackupResponse, CutId, FEED_TIMEOUT, FeedId, FeedStep, LogPosition},
     request::RequestError,
 };
 
@@ -79,6 +79,7 @@ pub struct CutDescription {
     /// are write sets that apply in order.
     pub image_groups: BTreeSet<ShardId>,
     pub checkpoint: FeedCheckpoint,
+    pub primary_backup: Option<BackupDirectoryId>,
 }
 
 /// Whether a later call of [`ChangeFeed::capture_cut`] can succeed.
@@ -238,7 +239,9 @@ impl<'a> ChangeFeed<'a> {
                 .collect(),
             holders: captures.map(|(&shard, capture)| (shard, capture.holder)).collect(),
         };
-        let description = CutDescription { header, image_groups: image_groups.clone(), checkpoint };
+        let primary_backup = outline.primary_backup;
+        let description =
+            CutDescription { header, image_groups: image_groups.clone(), checkpoint, primary_backup };
         let mut sink = create_sink(&description)?;
         let changes = ChangeReader {
             cluster: self.cluster,

@@ -1,11 +1,11 @@
-//! Selects the control group's rows for a backup. Nodes and placements belong to one cluster and
+//! Selects the control group's rows for a backup. Nodes and replicas belong to one cluster and
 //! are left out. Of a token's secret, the rows hold only a hash.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use vatwork_types::{
     ComponentId, NodeId, ShardId,
-    backup::{RestoreProgress, Row},
+    backup::{BackupDirectoryId, RestoreProgress, Row},
     control::{NameHistory, NameReservation},
     rollout::{Rollout, TargetStatus},
     state::{Write, WriteSet},
@@ -26,14 +26,14 @@ pub struct ClusterOutline {
     pub restore: Option<RestoreProgress>,
     /// Of the founding nodes. They are random, so they identify the cluster's installation.
     pub first_boot_ids: BTreeMap<NodeId, u64>,
-    /// Of the newest cut that a continuous backup has confirmed.
-    pub backup_time_us: Option<u64>,
+    /// The continuous backup that releases events.
+    pub primary_backup: Option<BackupDirectoryId>,
 }
 
 impl ClusterOutline {
     /// The key prefixes of all rows that [`Self::from_rows`] examines, and of the format version.
     pub const KEY_PREFIXES: &[&[u8]] = &[
-        &[Table::BackupTime as u8],
+        &[Table::PrimaryBackup as u8],
         &[Table::Restore as u8],
         &[Table::MapElements as u8, SHARD_ELEMENT_KIND],
         &[Table::FirstBootIds as u8],
@@ -48,8 +48,8 @@ impl ClusterOutline {
                 outline.generations.insert(decode_row(value));
             } else if Table::Restore.contains_key(key) {
                 outline.restore = Some(decode_row(value));
-            } else if Table::BackupTime.contains_key(key) {
-                outline.backup_time_us = Some(decode_row(value));
+            } else if Table::PrimaryBackup.contains_key(key) {
+                outline.primary_backup = Some(decode_row(value));
             } else if Table::FirstBootIds.contains_key(key)
                 && let Ok(node) = key[1..].try_into()
             {
@@ -69,7 +69,12 @@ pub fn is_archived_row((key, value): Row<'_>) -> bool {
     if Table::MapElements.contains_key(key) && !is_token_element(key) {
         return match postcard::from_bytes(value) {
             Ok(MapChange::Shard(shard, Some(_))) => shard != ShardId::CONTROL,
-            change => matches!(change, Ok(MapChange::ModuleTag(..))),
+            change => matches!(
+                change,
+                Ok(MapChange::ModuleTag(..)
+                    | MapChange::AutomaticPlacement(_)
+                    | MapChange::DrainingShard(..))
+            ),
         };
     }
     // The action keys stop a restored shard from repeating a record that it has yet to delete.

@@ -49,6 +49,7 @@ fn encodings_are_pinned() {
         SettingSequences: u64,
         NameHistories: NameHistory,
         BackupTime: u64,
+        PrimaryBackup: vatwork_types::backup::BackupDirectoryId,
     }
     pins.add_group_conversions(CONTROL_FORMAT);
     pins.assert_pinned("control");

@@ -20,6 +20,7 @@
 //! | `o` | the last `RolloutId` |
 //! | `b` | `RestoreProgress` |
 //! | `B` | the Unix time in microseconds of a continuous backup's newest cut |
+//! | `P` | the `BackupDirectoryId` of the continuous backup that releases events |
 //! | `d`, shard | a `ShardId` that is dedicated in the restored backup |
 //! | `g`, generation | the generation of a restore that this cluster descends from |
 //! | `f`, node | the boot ID of its first process that registered |
@@ -72,6 +73,7 @@ pub enum Table {
     SettingSequences = b'u',
     NameHistories = b'N',
     BackupTime = b'B',
+    PrimaryBackup = b'P',
 }
 
 impl Table {

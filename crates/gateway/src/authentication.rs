@@ -121,6 +121,7 @@ impl Caller {
                         ControlRequest::RecordAction { .. }
                             | ControlRequest::RecordActions(_)
                             | ControlRequest::ConfirmBackup { .. }
+ | ControlRequest::ClaimBackup { .. }
                     )
             ),
         };

@@ -43,6 +43,10 @@ pub struct CutId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FeedId(pub u64);
 
+/// The directory of a continuous backup. Random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupDirectoryId(pub u64);
+
 /// The committed entry of a group's log at which `cut` was captured. The term includes the number of
 /// the group's history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

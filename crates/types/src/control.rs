@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::ModuleHash;
 
 use crate::{
+    backup::BackupDirectoryId,
     ComponentId, NodeId, ShardId, TokenId,
     cluster_map::{ClusterMap, TokenRecord},
     format::FormatVersion,
@@ -211,6 +212,11 @@ pub enum ControlRequest {
     },
     /// Returns the committed `Shards`, unlike any node's copy of the cluster map.
     ListShards,
+    /// Makes `directory` the one whose backup releases events, if that is still `expected`.
+    ClaimBackup {
+        directory: BackupDirectoryId,
+        expected: Option<BackupDirectoryId>,
+    },
 }
 
 /// A part of the cluster map that a later request can change back, or whose change can be refused

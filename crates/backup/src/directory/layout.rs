@@ -1,4 +1,4 @@
-//! The names of a directory's files, and the contents of `head`.
+//! The names of a directory's files, and the contents of `head` and `settings`.
 
 use std::{
     collections::BTreeMap,
@@ -8,12 +8,13 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatwork_types::{ShardId, format::FormatVersion};
 
 use crate::archive::{ArchiveReader, ArchiveWriter, Header};
 
 pub const HEAD_FILE: &str = "head";
+pub const SETTINGS_FILE: &str = "settings";
 pub const LOCK_FILE: &str = "lock";
 pub const PARTIAL_FILE_PREFIX: &str = "partial-";
 /// No cut has this time, so `head` cannot be mistaken for an archive.
@@ -36,22 +37,35 @@ pub struct Head {
     pub resume_state: Vec<u8>,
 }
 
-pub fn write_head(output: impl Write, head: Option<&Head>) -> Result<()> {
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    pub random_id: u64,
+    pub retention_us: u64,
+}
+
+pub fn write_metadata(output: impl Write, value: &impl Serialize) -> Result<()> {
     let mut writer = ArchiveWriter::new_after(output, Header::default(), HEAD_PREDECESSOR_TIME_US)?;
-    writer.write_chunk(ShardId::CONTROL, postcard::to_stdvec(&head)?.into())?;
+    writer.write_chunk(ShardId::CONTROL, postcard::to_stdvec(value)?.into())?;
     Ok(writer.finish().map(drop)?)
 }
 
 /// The head is `None` until the first cut is committed.
 pub fn read_head(directory: &Path) -> Result<(Option<Head>, FormatVersion)> {
+    read_metadata(directory, HEAD_FILE)
+}
+
+pub fn read_metadata<T: DeserializeOwned>(
+    directory: &Path,
+    name: &str,
+) -> Result<(T, FormatVersion)> {
     let read_file = || {
-        let file = BufReader::new(File::open(directory.join(HEAD_FILE))?);
+        let file = BufReader::new(File::open(directory.join(name))?);
         let (mut reader, _) = ArchiveReader::open_after(file, HEAD_PREDECESSOR_TIME_US)?;
         let (_, chunk) = reader.read_chunk()?.context("it is empty")?;
         while reader.read_chunk()?.is_some() {}
         anyhow::Ok((postcard::from_bytes(&chunk)?, reader.get_version()))
     };
-    read_file().with_context(|| format!("cannot read file={HEAD_FILE:?}"))
+    read_file().with_context(|| format!("cannot read file={name:?}"))
 }
 
 pub fn format_base_name(time_us: u64, offset: u64) -> String {
@@ -99,7 +113,7 @@ impl Listing {
             } else {
                 listing.has_head |= name == HEAD_FILE;
                 listing.has_unrelated_entry |=
-                    ![HEAD_FILE, LOCK_FILE, "lost+found"].contains(&&*name);
+                    ![HEAD_FILE, LOCK_FILE, SETTINGS_FILE, "lost+found"].contains(&&*name);
             }
         }
         Ok(listing)

@@ -4,6 +4,7 @@
 //! head              the newest committed cut, and the committed length of the last change file
 //! TIME-OFFSET.base  the archive of the cut at TIME; the next cut is at OFFSET of its change file
 //! TIME.changes      the cuts after the one at TIME, each as an archive of writes
+//! settings          the retention, and the random part of the directory's ID
 //! lock              locked by the writer
 //! partial-*         unfinished files
 //! ```
@@ -30,7 +31,7 @@ mod tests;
 mod writer;
 
 #[cfg(test)]
-pub use layout::Head;
+pub use layout::{Head, Settings};
 pub use reader::{DirectoryStatus, export_cut, export_newest_control_group, get_directory_status};
 pub use writer::{BackgroundJob, DirectoryWriter, PendingCut};
 

@@ -130,7 +130,7 @@ impl Model {
 }
 
 fn open_writer(path: &Path, retention: Duration) -> DirectoryWriter {
-    let mut writer = DirectoryWriter::open(path, retention).unwrap();
+    let mut writer = DirectoryWriter::open(path, Some(retention)).unwrap();
     writer.policy.min_merged_bytes = 3000;
     if let Err(error) = writer.verify_newest_cut() {
         writer.handle_damage(error).unwrap();
@@ -348,7 +348,7 @@ fn damage_never_gives_a_wrong_cut_and_the_error_names_an_intact_one() {
         model.assert_cut(damaged.path(), Some(time_us / 1000 * 1000), time_us);
         if name == "head" {
             assert_eq!(time_us, newest_time_us);
-            assert!(DirectoryWriter::open(damaged.path(), LONG_RETENTION).is_err());
+            assert!(DirectoryWriter::open(damaged.path(), Some(LONG_RETENTION)).is_err());
             continue;
         }
         let mut writer = open_writer(damaged.path(), LONG_RETENTION);
@@ -442,7 +442,29 @@ fn directory_is_private_and_has_one_writer() {
     let get_mode = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o777;
     assert_eq!(get_mode(&path), 0o700);
     assert!(read_files(&path).keys().all(|name| get_mode(&path.join(name)) == 0o600));
-    let get_error = |path| DirectoryWriter::open(path, LONG_RETENTION).err().unwrap().to_string();
+    let get_error = |path| DirectoryWriter::open(path, Some(LONG_RETENTION)).err().unwrap().to_string();
     assert!(get_error(&path).contains("another backup command"));
     assert!(get_error(parent.path()).contains("holds other files"));
+}
+
+#[test]
+fn retention_and_id_outlast_a_restart_and_a_lost_retention_is_not_guessed() {
+    let directory = TempDir::new().unwrap();
+    let (path, mut writer) = (directory.path(), open_writer(directory.path(), LONG_RETENTION));
+    writer.store_settings().unwrap();
+    Model::new(0).commit_cut(&mut writer);
+    let id = writer.get_id().unwrap();
+    drop(writer);
+    for (retention, expected) in
+        [(None, LONG_RETENTION), (Some(Duration::ZERO), Duration::ZERO), (None, Duration::ZERO)]
+    {
+        let writer = DirectoryWriter::open(path, retention).unwrap();
+        assert_eq!(Duration::from_micros(writer.policy.retention_us), expected);
+        assert_eq!(writer.get_id().unwrap(), id);
+        writer.store_settings().unwrap();
+    }
+    fs::write(path.join("settings"), "").unwrap();
+    let error = DirectoryWriter::open(path, None).err().unwrap();
+    assert!(error.to_string().contains("pass --retention"), "error={error}");
+    DirectoryWriter::open(path, Some(LONG_RETENTION)).unwrap();
 }

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use tempfile::{NamedTempFile, TempPath};
 use vatwork_types::{
     ShardId,
+    backup::BackupDirectoryId,
     format::FormatVersion,
     state::{Write, WriteSet},
 };
@@ -21,14 +22,15 @@ use vatwork_types::{
 use super::{
     CancellationCheck,
     layout::{
-        CutLocation, HEAD_FILE, Head, LOCK_FILE, Listing, PARTIAL_FILE_PREFIX, format_base_name,
-        format_changes_name, read_head, write_head,
+        CutLocation, HEAD_FILE, Head, LOCK_FILE, Listing, PARTIAL_FILE_PREFIX, SETTINGS_FILE, Settings, format_base_name,
+        format_changes_name, read_head, read_metadata, write_metadata,
     },
     reader::{DamagedDirectory, Snapshot},
     retention::RetentionPolicy,
 };
 use crate::archive::{ArchiveWriter, Header};
 
+const DEFAULT_RETENTION: Duration = Duration::from_secs(3600);
 const MIN_MERGED_BYTES: u64 = 1 << 20;
 /// Times are printed and compared in milliseconds.
 const MIN_CUT_INTERVAL_US: u64 = 1000;
@@ -40,6 +42,7 @@ pub struct DirectoryWriter {
     /// The least size of each file that this writer has seen and not deleted.
     known_sizes: BTreeMap<PathBuf, u64>,
     head: Option<Head>,
+    random_id: u64,
     /// The next cut must hold every row, because no intact files lead to the last one.
     needs_base: bool,
     pub(super) policy: RetentionPolicy,
@@ -65,7 +68,8 @@ impl PendingCut {
 
 impl DirectoryWriter {
     /// Creates the directory if necessary, and locks it. Changes no file of an existing backup.
-    pub fn open(path: &Path, retention: Duration) -> Result<Self> {
+    /// Without `retention` it keeps the value of [`Self::store_settings`].
+    pub fn open(path: &Path, retention: Option<Duration>) -> Result<Self> {
         let path = std::path::absolute(path)?;
         match DirBuilder::new().mode(0o700).create(&path) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
@@ -95,6 +99,14 @@ impl DirectoryWriter {
             version == FormatVersion::CURRENT,
             "it has format_version={version}; keep it for restores and name a new directory"
         );
+        let settings = match read_metadata::<Settings>(&path, SETTINGS_FILE) {
+            Ok((settings, _)) => Some(settings),
+            Err(_) if head.is_none() || retention.is_some() => None,
+            Err(error) => return Err(error.context("its retention is unknown, so pass --retention")),
+        };
+        let retention = retention
+            .or(settings.map(|settings| Duration::from_micros(settings.retention_us)))
+            .unwrap_or(DEFAULT_RETENTION);
         let retention_us = retention.as_micros().try_into().unwrap_or(u64::MAX);
         let policy = RetentionPolicy { retention_us, min_merged_bytes: MIN_MERGED_BYTES };
         Ok(Self {
@@ -103,8 +115,23 @@ impl DirectoryWriter {
             known_sizes: BTreeMap::new(),
             needs_base: head.is_none(),
             head,
+            random_id: settings.map_or_else(rand::random, |settings| settings.random_id),
             policy,
         })
+    }
+
+    /// Makes the retention and the ID durable.
+    pub fn store_settings(&self) -> Result<()> {
+        let settings =
+            Settings { random_id: self.random_id, retention_us: self.policy.retention_us };
+        let mut file = create_partial_file(&self.path)?;
+        write_metadata(&mut file, &settings)?;
+        persist_file(file, &self.path, SETTINGS_FILE)
+    }
+
+    /// It includes the inode, so that a copy of the directory has another ID.
+    pub fn get_id(&self) -> Result<BackupDirectoryId> {
+        Ok(BackupDirectoryId(self.random_id ^ self.path.metadata()?.ino()))
     }
 
     /// The time of the newest cut, and the `resume_state` that was committed with it.
@@ -293,7 +320,7 @@ fn create_partial_file(directory: &Path) -> io::Result<NamedTempFile> {
 
 fn replace_head(directory: &Path, head: Option<&Head>) -> Result<()> {
     let mut file = create_partial_file(directory)?;
-    write_head(&mut file, head)?;
+    write_metadata(&mut file, &head)?;
     persist_file(file, directory, HEAD_FILE)
 }
 

@@ -48,14 +48,18 @@ pub struct BackupArguments {
     /// Keep the directory PATH current until SIGINT or SIGTERM, and report its lag
     #[arg(long)]
     continuous: bool,
-    /// How long before the newest cut earlier cuts stay restorable, such as 0s, 30min or 2days
-    #[arg(long, default_value = "1h", value_name = "DURATION", requires = "continuous")]
-    retention: humantime::Duration,
+    /// How long before the newest cut earlier cuts stay restorable, such as 0s, 30min or 2days [default: the
+    /// directory's previous value, or 1h]
+    #[arg(long, value_name = "DURATION", requires = "continuous")]
+    retention: Option<humantime::Duration>,
+    /// Release events to consumers from now on, although another directory has done so until now
+    #[arg(long, requires = "continuous", conflicts_with = "secondary")]
+    take_over: bool,
     /// Keep an additional copy, which releases no events to consumers and does not count for the alert
     #[arg(long, requires = "continuous")]
     secondary: bool,
     /// Only print the oldest and newest cut of the directory PATH. This needs no cluster
-    #[arg(long, conflicts_with_all = ["continuous", "retention", "secondary"])]
+    #[arg(long, conflicts_with_all = ["continuous", "retention", "secondary", "take_over"])]
     status: bool,
     #[command(flatten)]
     rate: RateOption,
@@ -153,16 +157,19 @@ fn describe_loss(text: &mut Text, shard: ShardId, report: &LossReport) {
 }
 
 pub fn run_backup(arguments: BackupArguments) -> Result<()> {
-    let BackupArguments { continuous, retention, secondary, status, rate, archive } = arguments;
+    let BackupArguments { continuous, retention, take_over, secondary, status, rate, archive } = arguments;
     let ArchiveArguments { path, output, connection } = archive;
     if status {
         return print_directory_status(&path, &output);
     }
     if continuous {
-        let role = if secondary { BackupRole::Secondary } else { BackupRole::Primary };
+        let role = match secondary {
+            true => BackupRole::Secondary,
+            false => BackupRole::Primary { takes_over: take_over },
+        };
         return run_continuous_backup(
             &path,
-            (role, *retention, rate.mib_per_s),
+            (role, retention.map(Into::into), rate.mib_per_s),
             &connection,
             &output,
         );

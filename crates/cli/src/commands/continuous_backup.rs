@@ -1,8 +1,8 @@
 //! `vatwork backup --continuous` and `vatwork backup --status`
 
-use std::{cell::RefCell, convert::Infallible, num::NonZeroU32, path::Path, time::Duration};
+use std::{cell::RefCell, convert::Infallible, num::NonZeroU32, path::Path, time::{Duration, Instant}};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
 use serde::Serialize;
 use tokio::{
@@ -24,6 +24,8 @@ use crate::{
 const TEXT_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const JSON_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A cut that is dated further ahead would hide a lag.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(5);
 
 #[derive(Default, Serialize)]
 struct LagReport {
@@ -35,6 +37,9 @@ struct LagReport {
     transferred_bytes: u64,
     /// Why the latest attempt has failed.
     delay_cause: Option<String>,
+    /// The lag is at least the time since then, whatever the wall clock does.
+    #[serde(skip)]
+    commit_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -55,6 +60,7 @@ impl LagReporter {
                 }
                 (report.unix_time_us, report.delay_cause) = (Some(unix_time_us), None);
                 report.cut_count += 1;
+                report.commit_time = Some(Instant::now());
             }
             BackupEvent::Delayed(error) => report.delay_cause = Some(format!("{error:#}")),
             BackupEvent::Damaged(error) => {
@@ -75,8 +81,12 @@ impl LagReporter {
 
     fn print_report(&self, output: &OutputOptions) {
         let mut report = self.report.borrow_mut();
-        report.lag_ms = report.unix_time_us.map(get_age_ms);
-        let state = report.unix_time_us.map_or("No cut is saved yet".to_owned(), describe_cut);
+        let min_lag_ms = report.commit_time.map_or(0, |time| time.elapsed().as_millis() as u64);
+        report.lag_ms = report.unix_time_us.map(|time_us| get_age_ms(time_us).max(min_lag_ms));
+        let state = match report.unix_time_us.zip(report.lag_ms) {
+            Some((time_us, lag_ms)) => describe_cut(time_us, lag_ms),
+            None => "No cut is saved yet".to_owned(),
+        };
         let cause = report.delay_cause.as_ref().map(|cause| format!("; retrying: {cause}"));
         let (byte_count, cause) = (HumanBytes(report.transferred_bytes), cause.unwrap_or_default());
         // A closed standard output must not stop the backup.
@@ -88,15 +98,15 @@ fn get_age_ms(unix_time_us: u64) -> u64 {
     get_unix_time_us().saturating_sub(unix_time_us) / 1000
 }
 
-fn describe_cut(unix_time_us: u64) -> String {
-    let age_s = get_age_ms(unix_time_us) as f64 / 1000.0;
+fn describe_cut(unix_time_us: u64, lag_ms: u64) -> String {
+    let age_s = lag_ms as f64 / 1000.0;
     format!("The newest cut is of {}, {age_s:.1} s ago", format_time(unix_time_us))
 }
 
 /// Succeeds once a signal has stopped it.
 pub fn run_continuous_backup(
     path: &Path,
-    (role, retention, read_mib_per_s): (BackupRole, Duration, NonZeroU32),
+    (role, retention, read_mib_per_s): (BackupRole, Option<Duration>, NonZeroU32),
     connection: &ConnectionOptions,
     output: &OutputOptions,
 ) -> Result<()> {
@@ -152,9 +162,15 @@ pub fn print_directory_status(path: &Path, output: &OutputOptions) -> Result<()>
         lag_ms: u64,
     }
     let status = get_directory_status(path)?;
+    ensure!(
+        status.newest_unix_time_us <= get_unix_time_us() + MAX_CLOCK_SKEW.as_micros() as u64,
+        "the newest cut is dated {}, which is in the future, so its lag is unknown; check the clocks \
+         of this machine and of the cluster",
+        format_time(status.newest_unix_time_us)
+    );
     let report = Report { status, lag_ms: get_age_ms(status.newest_unix_time_us) };
     output.print_report(&report, |text| {
-        text.add_line(describe_cut(status.newest_unix_time_us));
+        text.add_line(describe_cut(status.newest_unix_time_us, report.lag_ms));
         text.add_line(format_args!("The oldest is of {}", format_time(status.oldest_unix_time_us)));
         let DirectoryStatus { file_count, file_bytes, .. } = status;
         text.add_line(format_args!("They take {} in {file_count} files", HumanBytes(file_bytes)));

@@ -5,6 +5,7 @@ use std::{
     io::{BufRead, BufReader, Lines},
     num::NonZeroU32,
     panic::AssertUnwindSafe,
+    path::Path,
     process::{Child, ChildStdout, Stdio},
     time::Duration,
 };
@@ -167,7 +168,7 @@ async fn restart_confirms_the_saved_events_while_another_shard_is_unavailable() 
     let report_event = &|event: BackupEvent<'_>| {
         assert!(!matches!(event, BackupEvent::Committed { .. }), "the backup crashes");
     };
-    let mut backup = ContinuousBackup::open(path.as_ref(), Duration::ZERO, report_event).unwrap();
+    let mut backup = ContinuousBackup::open(path.as_ref(), Some(Duration::ZERO), report_event).unwrap();
     let cluster = Cluster {
         operator: &Operator::new(&client),
         request_timeout: CONDITION_TIMEOUT,
@@ -175,7 +176,7 @@ async fn restart_confirms_the_saved_events_while_another_shard_is_unavailable() 
         report_progress: &|_| {},
     };
     assert!(
-        AssertUnwindSafe(backup.run(cluster, BackupRole::Primary)).catch_unwind().await.is_err()
+        AssertUnwindSafe(backup.run(cluster, BackupRole::Primary { takes_over: false })).catch_unwind().await.is_err()
     );
     drop(backup);
     source.run(r#"call events append_events {"count":2}"#);
@@ -216,7 +217,14 @@ async fn only_one_of_two_directories_releases_events() {
     assert!(get_backup_time_s(&source) <= Some(primary_time_s));
 
     drop(secondary);
-    let _primary = BackupProcess::start(&source, &second_path);
+    source.assert_failure(&format!("backup {second_path} --continuous"), "--take-over");
+    let copy_path = source.get_path("copy");
+    fs::create_dir(&copy_path).unwrap();
+    for entry in fs::read_dir(&first_path).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), Path::new(&copy_path).join(entry.file_name())).unwrap();
+    }
+    source.assert_failure(&format!("backup {copy_path} --continuous"), "--take-over");
+    let _primary = BackupProcess::start(&source, &format!("{second_path} --take-over"));
     let wait = async { while count_events().await < 3 {} };
     tokio::time::timeout(CONDITION_TIMEOUT, wait).await.unwrap();
 }
@@ -229,7 +237,9 @@ async fn stalled_primary_releases_nothing_after_another_directory_has_replaced_i
     wait_until(|| get_backup_time_s(&source).is_some());
     kill_process(Pid::from_child(&stalled.child), Signal::STOP).unwrap();
     let stall_time_s = get_unix_time_us() / 1_000_000;
-    let successor = BackupProcess::start(&source, &source.get_path("second"));
+    let path = source.get_path("second");
+    source.assert_failure(&format!("backup {path} --continuous"), "--take-over");
+    let successor = BackupProcess::start(&source, &format!("{path} --take-over"));
     wait_until(|| get_backup_time_s(&source) > Some(stall_time_s));
     drop(successor);
 
@@ -277,6 +287,19 @@ fn earlier_cut_does_not_revive_a_token_that_a_later_intact_cut_revokes() {
         let ids = Vec::from_iter(tokens.as_array().unwrap().iter().map(|token| &token["id"]));
         assert!(ids.contains(&&valid_id) && !ids.contains(&&leaked_id), "{tokens}");
     }
+}
+
+#[test]
+fn restore_keeps_the_placement_settings() {
+    let source = TestCluster::start(1);
+    source.run("cluster placement off");
+    source.run("cluster drain-shard 2");
+    let path = source.get_path("backup");
+    BackupProcess::start(&source, &path).wait_for_cut();
+    let target = TestCluster::start(1);
+    target.run(&format!("restore {path}"));
+    let expected = json!({"is_automatic": false, "draining_shards": [2]});
+    assert_eq!(target.run_json("cluster placement"), expected);
 }
 
 fn get_backup_time_s(cluster: &TestCluster) -> Option<u64> {

@@ -331,6 +331,9 @@ impl Controller {
             ControlRequest::ConfirmBackup { unix_time_us } => {
                 self.confirm_backup(context, unix_time_us)
             }
+            ControlRequest::ClaimBackup { directory, expected } => {
+                self.claim_backup(directory, expected)
+            }
             ControlRequest::AdmitSecondNode => self.admit_second_node(context)?,
             ControlRequest::GetClusterMap
             | ControlRequest::VouchForDisk { .. }

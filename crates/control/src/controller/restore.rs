@@ -142,7 +142,9 @@ impl Controller {
                 MapChange::Shard(shard, Some(placement)) if placement.is_dedicated => {
                     Table::DedicatedShards.put_row(&mut self.state, &shard.0.to_be_bytes(), &shard)
                 }
-                change @ MapChange::ModuleTag(..) => change.apply_to(&mut self.map),
+                change @ (MapChange::ModuleTag(..)
+                | MapChange::AutomaticPlacement(Some(_))
+                | MapChange::DrainingShard(..)) => change.apply_to(&mut self.map),
                 _ => {}
             }
         } else if Table::Rollouts.contains_key(key) {

@@ -56,6 +56,15 @@ impl Partition {
     }
 }
 
+/// The last position of an epoch, if this row of a shard has one.
+pub fn parse_stream_epoch_end(key: &[u8], value: &[u8]) -> Option<StreamPosition> {
+    if key.first() != Some(&StreamEpochKey::TAG) {
+        return parse_stream_end(key, value);
+    }
+    let StreamEpochKey(epoch) = StreamEpochKey::from_bytes(key);
+    Some(StreamPosition { epoch: Epoch(epoch), sequence: decode(value) })
+}
+
 /// Marks every event in the restored `state` as backed up.
 pub fn confirm_restored_events(state: &mut Overlay) {
     let key = StreamPartitionKey(()).to_bytes();
