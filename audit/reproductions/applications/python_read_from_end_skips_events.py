@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A node fails while Python's `read_stream(start="end")` waits there
-# effect: The read restarts at a later end, and skips events without an error.
-# avoid: Take the first cursor without a wait.
+# test: pass
 """A read from `end` waits for the next event, and its chain of cursors yields every later one or fails.
 
 A Python consumer has waited for 2 s when its node, which leads no shard, is cut off from its peers. With `--pause` that node

@@ -1,6 +1,7 @@
 """Keeps one `ReadStream` call for each unanswered read, on the driver's active connection.
 
 The node reads the partitions. A read changes nothing, so it is simply repeated on the next node.
+A repetition would have a later end, so a read from the end first takes its cursor without waiting.
 """
 
 from collections.abc import Callable, Generator
@@ -30,6 +31,11 @@ class PageRead:
     outcome: ReadStreamResponse | errors.VatworkError | None = None
     is_abandoned: bool = False
     waiters: Waiters = field(default_factory=Waiters)
+    deferred_wait_ms: int = 0
+
+    def __post_init__(self) -> None:
+        if self.request.starts_at_end and not self.request.HasField("cursor"):
+            self.deferred_wait_ms, self.request.wait_ms = self.request.wait_ms, 0
 
     def __await__(self) -> Generator[Any, None, None]:
         return self.waiters.await_until(self.has_outcome)
@@ -43,6 +49,15 @@ class PageRead:
             raise copy_error(self.outcome)
         assert self.outcome is not None
         return self.outcome
+
+    def handle_response(self, response: ReadStreamResponse) -> None:
+        """Leaves the read without an outcome if it must now wait at the response's cursor."""
+        if self.deferred_wait_ms and response.HasField("page") and not response.page.events:
+            self.request.cursor = response.page.cursor
+            self.request.wait_ms, self.deferred_wait_ms = self.deferred_wait_ms, 0
+        else:
+            self.outcome = response
+            self.waiters.wake_ready()
 
     def set_error(self, error: errors.VatworkError) -> None:
         self.outcome = error
@@ -67,7 +82,10 @@ class PageReads:
         is_stalled = False
         for read, attempt in list(self._calls.items()):
             if attempt and attempt[1].done() and attempt[0] is stream:
-                is_stalled |= not publish_outcome(read, attempt[1])
+                if publish_outcome(read, attempt[1]):
+                    attempt = self._calls[read] = None
+                else:
+                    is_stalled = True
             is_finished = read.is_abandoned or read.has_outcome()
             if attempt and (is_finished or attempt[0] is not stream):
                 attempt[1].cancel()
@@ -86,10 +104,10 @@ class PageReads:
 
 
 def publish_outcome(read: PageRead, call: "grpc.Future[ReadStreamResponse]") -> bool:
-    """Returns False if the read must be repeated."""
+    """Returns False if the read must be repeated on another node."""
     try:
-        read.outcome = call.result()
-        read.waiters.wake_ready()
+        read.handle_response(call.result())
+        return True
     except grpc.RpcError as error:
         if error_type := FINAL_ERROR_TYPES.get(error.code()):
             read.set_error(error_type(error.details()))
