@@ -1,9 +1,5 @@
-# test: fail
-# test: fail --rollout
-# known issue: Lost data and wrong answers
-# trigger: A cluster is restored
-# effect: It reuses audit numbers and rollout IDs, turns automatic placement on, and ends each drain.
-# avoid: Discard the old numbers, and repeat the placement commands.
+# test: pass
+# test: pass --rollout
 """A collector follows the audit log with `--after`, and a pipeline keeps its rollout's ID. An earlier backup is restored.
 
 The collector must then get an error or every new record. With `--rollout`, the old ID must not name another rollout.

@@ -32,6 +32,7 @@ fn encodings_are_pinned() {
         LastShard: ShardId,
         AuditRecords: AuditRecord,
         LastAuditSequence: u64,
+        LastArchivedAudit: u64,
         ActionKeys: u64,
         Rollouts: Rollout,
         RolloutTargets: TargetStatus,

@@ -13,6 +13,7 @@
 //! | `i` | the last added `ShardId` |
 //! | `a`, sequence | `AuditRecord` |
 //! | `l` | the last audit sequence |
+//! | `L` | the last audit sequence of the restored backup |
 //! | `k`, token, key of `RecordAction` | the audit sequence |
 //! | `r`, rollout | `Rollout` |
 //! | `t`, rollout, index | `TargetStatus` |
@@ -56,6 +57,7 @@ pub enum Table {
     LastShard = b'i',
     AuditRecords = b'a',
     LastAuditSequence = b'l',
+    LastArchivedAudit = b'L',
     ActionKeys = b'k',
     Rollouts = b'r',
     RolloutTargets = b't',

@@ -327,7 +327,7 @@ impl From<ControlResponse> for Response {
 /// One action of an operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditRecord {
-    /// Consecutive from 1.
+    /// Consecutive from 1, except for a gap at each restore.
     pub sequence: u64,
     pub unix_time_us: u64,
     pub token: TokenId,

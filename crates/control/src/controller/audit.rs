@@ -8,11 +8,13 @@ use vatwork_types::{
     state_machine::AdminRecord,
 };
 
-use super::{Controller, RequestContext, check_length, get_page_size};
+use super::{Controller, RequestContext, check_length, get_page_size, restore::skip_issued_numbers};
 use crate::{schema::Table, token_history::TokenHistory};
 
 /// Precedes the key of a node's record. No UTF-8 text has this byte, so no note's key can match.
 const NODE_KEY_PREFIX: &[u8] = &[0xFF];
+/// Exceeds the records that a cluster writes after its last backup.
+const AUDIT_GAP: u64 = 1_000_000_000_000;
 
 impl Controller {
     pub(super) fn append_audit_record(&mut self, context: RequestContext, action: String) {
@@ -46,16 +48,26 @@ impl Controller {
         AuditRecord { sequence: 0, unix_time_us: now.unix_us, token, token_label, action }
     }
 
-    /// Inserts the next `records` of an archive before those that this cluster has written itself, so
-    /// that the archive's keep their sequence numbers.
-    pub(super) fn insert_archived_records(&mut self, records: Vec<AuditRecord>) {
-        let Some(first) = records.first() else { return };
-        let after = first.sequence.saturating_sub(1).to_be_bytes();
-        let rows = Table::AuditRecords.list_rows::<AuditRecord>(&self.state, &after, usize::MAX);
-        if let Some((_, own_record)) = rows.first() {
-            Table::LastAuditSequence.put_row(&mut self.state, &[], &(own_record.sequence - 1));
+    /// Inserts the next `records` of an archive, with their sequence numbers, before those that this
+    /// cluster has written itself.
+    pub(super) fn insert_archived_records(&mut self, now: Now, records: Vec<AuditRecord>) {
+        if records.is_empty() {
+            return;
         }
-        for record in records.into_iter().chain(rows.into_iter().map(|(_, record)| record)) {
+        let mut last_sequence = Table::LastArchivedAudit.get_row(&self.state, &[]).unwrap_or(0_u64);
+        let after = last_sequence.to_be_bytes();
+        let own_rows = Table::AuditRecords.list_rows::<AuditRecord>(&self.state, &after, usize::MAX);
+        for (suffix, _) in &own_rows {
+            self.state.delete(&Table::AuditRecords.encode_key(suffix));
+        }
+        for record in records {
+            Table::AuditRecords.put_row(&mut self.state, &record.sequence.to_be_bytes(), &record);
+            last_sequence = last_sequence.max(record.sequence);
+        }
+        Table::LastArchivedAudit.put_row(&mut self.state, &[], &last_sequence);
+        let skipped_sequence = skip_issued_numbers(last_sequence, AUDIT_GAP, now.unix_us);
+        Table::LastAuditSequence.put_row(&mut self.state, &[], &skipped_sequence);
+        for (_, record) in own_rows {
             self.store_audit_record(record);
         }
     }

@@ -23,6 +23,8 @@ use crate::{
 const RESTORE_VERSION_STEP: u64 = 2 * GROWTH_VERSION_STEP;
 /// Leaves room for later versions, whatever a request holds.
 const MAX_ARCHIVED_MAP_VERSION: u64 = 1 << 62;
+/// Exceeds the rollouts that a cluster starts after its last backup.
+const ROLLOUT_GAP: u64 = 1_000_000;
 
 impl Controller {
     pub fn run_restore_step(
@@ -73,7 +75,7 @@ impl Controller {
                     .partition(|(key, _)| Table::AuditRecords.contains_key(key));
                 let records = audit_rows.into_iter().map(parse_value).collect::<Result<_, _>>()?;
                 rows.into_iter().try_for_each(|row| self.restore_row(row))?;
-                self.insert_archived_records(records);
+                self.insert_archived_records(now, records);
                 progress.loaded_chunk_count += 1;
                 // The shards resume, and place their spawns, before this group's `Finish`.
                 self.mark_dedicated_shards();
@@ -82,6 +84,9 @@ impl Controller {
                 self.mark_dedicated_shards();
                 let action = format!("restore a backup in generation={generation}");
                 self.append_audit_record(context, action);
+                let last_id = Table::LastRollout.get_row(&self.state, &[]).unwrap_or(0_u64);
+                let last_id = skip_issued_numbers(last_id, ROLLOUT_GAP, now.unix_us / 1_000_000);
+                Table::LastRollout.put_row(&mut self.state, &[], &last_id);
                 progress.is_finished = true;
             }
             RestoreStep::SkipShardIds { last_shard } if !progress.is_finished => {
@@ -167,6 +172,14 @@ impl Controller {
         }
         self.is_map_dirty = true;
     }
+}
+
+/// The value from which a restored counter continues. `gap` skips what the original cluster has issued
+/// after the backup. `unix_time`, in a unit that grows faster than the counter, also skips what an
+/// earlier restore of the same backup has issued.
+pub(super) fn skip_issued_numbers(archived_number: u64, gap: u64, unix_time: u64) -> u64 {
+    // The limit leaves room for later numbers, whatever a request holds.
+    (archived_number.min(1 << 62) + gap).max(unix_time)
 }
 
 fn parse_value<T: DeserializeOwned>((key, value): Row<'_>) -> Result<T, RequestError> {

@@ -181,8 +181,9 @@ impl Controller {
 
     /// Newest first.
     fn iter_recent_rollouts(&self) -> impl Iterator<Item = Rollout> {
-        let ids = (1..=Table::LastRollout.get_row(&self.state, &[]).unwrap_or(0)).rev();
-        ids.take(MAX_EXAMINED_ROLLOUT_COUNT).filter_map(|id| self.get_rollout(RolloutId(id)).ok())
+        // Each restore leaves a gap among the IDs.
+        let rows = Table::Rollouts.list_rows::<Rollout>(&self.state, &[], usize::MAX);
+        rows.into_iter().rev().take(MAX_EXAMINED_ROLLOUT_COUNT).map(|(_, rollout)| rollout)
     }
 
     /// A release neither selects nor observes the components that run its module already. So while the canaries
