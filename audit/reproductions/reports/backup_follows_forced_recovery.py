@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A continuous backup resumes after `cluster recover` has rewound a shard
-# effect: Its newest cut loses events that it had released.
-# avoid: Keep the directory, and start a new one after a recovery.
+# test: pass
 """A continuous backup holds and has released events that a shard's only surviving replica lacks. After `cluster recover`,
 the backup is started again in its directory.
 

@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A continuous backup restarts without `--retention`, or its host's clock steps ahead
-# effect: Retained cuts are deleted. `restore --at` takes a wrong cut, and a dead backup reports no lag.
-# avoid: Always pass `--retention`, and slew the clock.
+# test: pass
 """The wall clock of the continuous backup's process is ahead by a day for a few seconds, and is then corrected.
 
 By default, the cuts of the last hour must stay restorable. With `--at`, a restore to a later time must hold what was

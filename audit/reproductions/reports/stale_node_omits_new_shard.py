@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A shard is added, or a backup is restored twice, while a reader has a cached map
-# effect: A final page lacks the new shard's events, and `end` yields old ones.
-# avoid: Restart the readers afterwards.
+# test: pass
 """A node is paused while a shard is added and gets events. It then serves stream reads over HTTP.
 
 A page without `has_more` or unavailable partitions must hold those events, and a cursor from `start: end` must not yield
