@@ -40,6 +40,7 @@ open bugs.
 - [The cost of flushes and reference trees at 80 shards](design/cost-of-flushes.md)
 - [What the safety changes of 0.2 cost](design/cost-of-safety.md)
 - [Costly requests of tokens that can change nothing](design/costly-requests.md)
+- [Cuts without clocks](design/cuts-without-clocks.md)
 - [Dashboard and call latency](design/dashboard.md)
 - [One decision for several escrows](design/decisions.md)
 - [Decoding has its own budget](design/decoding-budget.md)
@@ -200,7 +201,9 @@ open bugs.
 - [No warning before the authority's certificate expired](bugs/authority-expiry.md)
 - [A proof overtook errors whose back-off began under release 0.2](bugs/backoff-of-release-0-2.md)
 - [A back-off made every upgrade with a proof fail](bugs/backoff-refuses-upgrade.md)
+- [A restart or a step of the clock deleted a backup's retained cuts](bugs/backup-deletes-retained-cuts.md)
 - [A backup times out while a shard is cut off from the control group](bugs/backup-during-partition.md)
+- [A continuous backup followed a forced recovery back in time](bugs/backup-follows-forced-recovery.md)
 - [A backup of a diverged shard created money](bugs/backup-of-diverged-shard.md)
 - [A backup of an unfinished restore succeeded](bugs/backup-of-unfinished-restore.md)
 - [A backup lacked a rollout's abort](bugs/backup-omits-abort.md)
@@ -435,6 +438,7 @@ open bugs.
 - [Python encoded nested sets in exponential time](bugs/python-nested-sets.md)
 - [The `pending` of a Python timeout gave `None`](bugs/python-pending-operations.md)
 - [A crashed Python process's results stay in its keyed session](bugs/python-predecessor-results.md)
+- [A Python read from `end` skipped events when its node failed](bugs/python-read-from-end-skips-events.md)
 - [Reopening a Python session discarded pending results](bugs/python-reopen-discards-pending-result.md)
 - [Reopening a Python session fences a pending keyed call](bugs/python-reopen-fences-keyed-call.md)
 - [Python changes an empty `UserDict` dataclass](bugs/python-user-dict-dataclass.md)
@@ -499,6 +503,8 @@ open bugs.
 - [A restart made a fenced history serve again](bugs/restart-reverses-fence.md)
 - [Spawns landed in a dedicated shard during a restore](bugs/restore-dedicated-shards.md)
 - [A restore extends the timers of an idle shard](bugs/restore-extends-idle-timer.md)
+- [A restore turned automatic placement on, and ended every drain](bugs/restore-resets-placement.md)
+- [A restore reused audit numbers and rollout IDs](bugs/restore-reuses-numbers.md)
 - [A restore waited for ever for a dead node](bugs/restore-with-dead-founder.md)
 - [After a restore, a token joined another client](bugs/restored-token-joins-other-client.md)
 - [A proof overtook a result that contained another proof](bugs/result-with-proof-order.md)
@@ -514,6 +520,7 @@ open bugs.
 - [A revocation does not reach a node that is cut off](bugs/revocation-and-partitions.md)
 - [The handler of an object that was revoked in its first delivery ran on the root](bugs/revoked-object-not-recorded.md)
 - [An audit record lost its token's label](bugs/revoked-token-label.md)
+- [`allows_rewind` repeated a partition, or skipped one](bugs/rewind-resumes-at-wrong-event.md)
 - [A rollback of release 0.3 is undone by its repetition](bugs/rollback-of-release-0-3.md)
 - [No audit record had the token of a rollout's dry run](bugs/rollout-dry-run-not-audited.md)
 - [A rollout cannot select an old module by its file](bugs/rollout-from-old-module.md)
@@ -530,6 +537,7 @@ open bugs.
 - [Old voters displace a running survivor that has no quorum](bugs/running-survivor-displaced.md)
 - [A Rust client's map arrived as a reference](bugs/rust-argument-map.md)
 - [Waiting imports blocked a Rust session in a healthy shard](bugs/rust-imports-block-session.md)
+- [A second continuous backup released events that the first lacked](bugs/second-backup-releases-events.md)
 - [A client's answered send to a resolved promise was overtaken](bugs/send-to-resolved-promise.md)
 - [An answered send to a resolved but unwatched promise is overtaken](bugs/send-to-unwatched-promise.md)
 - [Queued proofs wait for later joins, one after another](bugs/serialized-held-proofs.md)
@@ -542,6 +550,7 @@ open bugs.
 - [Alerts that stayed silent](bugs/silent-alerts.md)
 - [`migrate` skipped the records of a rolled-back version](bugs/skipped-migrations.md)
 - [A terminated target hides a rollout's traps](bugs/skipped-target-hides-traps.md)
+- [A slow clock put an effect into a cut without its cause](bugs/slow-clock-breaks-cut.md)
 - [An overloaded benchmark took minutes to collect its last replies](bugs/slow-drain-after-overload.md)
 - [A slow join dropped a saved message, and let a timeout pass a payment](bugs/slow-join-refuses-message.md)
 - [Latency on a slow link depended on the size of an earlier upload](bugs/slow-link-test-and-module-size.md)
@@ -561,6 +570,7 @@ open bugs.
 - [The storage quota made an escrow skip its commit](bugs/storage-quota-skips-message.md)
 - [An invalid command used up its idempotency key](bugs/stored-invalid-refusal.md)
 - [A stored result counted twice](bugs/stored-result-quota.md)
+- [A stream's reader took its cached map for complete](bugs/stream-reader-overlooks-new-shard.md)
 - [A safe change to a strict promised struct was refused](bugs/strict-promised-arguments.md)
 - [A suspended component refused its fix](bugs/suspended-default-blocks-upgrade.md)
 - [Two positional fields of one type can be swapped unseen](bugs/swapped-positional-fields.md)
@@ -592,6 +602,7 @@ open bugs.
 - [A shard that a survivor's map lacked lost messages, or was deleted](bugs/unlisted-shards.md)
 - [An unrecorded survivor fences the recorded one](bugs/unrecorded-survivor-fences-recorded.md)
 - [A node that never started blocked each restart of a one-node cluster](bugs/unstarted-node.md)
+- [A shard that missed the first page later skipped events without an error](bugs/unstarted-partition-skips-events.md)
 - [The remedy of a refused rollback did not compile](bugs/variant-rollback-remedy.md)
 - [Viewers read a rollout's arguments](bugs/viewer-reads-rollout-arguments.md)
 - [`vouch` of release 0.2 took effect but reported a failure](bugs/vouch-of-release-0.2.md)

@@ -13,4 +13,4 @@ A shard infers an order from epochs only for a generation that has ended in its 
 **Limits.** A cursor that 0.4 advanced into a later generation has no ancestors, so it can still repeat events. After disks were rolled back without a new generation, a cursor in a lost epoch
 now repeats the partition. Another installation's cursor can still skip events in a cluster that has itself been restored or recovered, after one `cursor_invalidated`; that needs the cluster's identity in the cursor.
 
-**Tests.** `rewind_past_whole_generations_repeats_and_skips_no_event` and `position_of_another_cluster_resumes_at_the_first_event`, which fail without the fix.
+**Tests.** `rewind_past_whole_generations_repeats_and_skips_no_event`, which fails without the fix, and `position_of_another_cluster_resumes_at_the_first_event`, which was not run without it.

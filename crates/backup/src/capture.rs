@@ -13,10 +13,7 @@ use crate::{
     Cluster, Progress,
     archive::Header,
     clock::get_unix_time_us,
-    cut::{
-        AttemptError, Cut, CutPlan, check_restore, is_transient, list_groups,
-        read_outline,
-    },
+    cut::{AttemptError, Cut, CutPlan, check_restore, is_transient, list_groups, read_outline},
     images::{CaptureLost, ImageReader},
 };
 
@@ -43,8 +40,7 @@ pub async fn capture_cluster<S: ChunkSink>(
     cluster.record_action(action).await?;
     let (mut attempt_count, mut tolerance_deadline) = (1, None);
     loop {
-        match attempt_capture(cluster, stale_shards, &create_sink).await
-        {
+        match attempt_capture(cluster, stale_shards, &create_sink).await {
             Err(error)
                 if error.is::<CaptureLost>()
                     && Instant::now()

@@ -209,20 +209,22 @@ impl<'a> ContinuousBackup<'a> {
             feed.check_checkpoint(&state.checkpoint).await?;
         }
         let previous = self.state.as_ref().filter(|_| !is_base);
-        let create_sink = |CutDescription { header, image_groups, checkpoint, .. }: &CutDescription| {
-            let mut unverified_ends = BTreeMap::new();
-            if let Some(state) = &self.state {
-                state.check_successor(checkpoint)?;
-                unverified_ends.clone_from(&state.stream_ends);
-                unverified_ends.retain(|shard, _| image_groups.contains(shard));
-            }
-            let mut stream_ends =
-                previous.map(|state| state.stream_ends.clone()).unwrap_or_default();
-            stream_ends
-                .retain(|shard, _| header.shards.contains(shard) && !image_groups.contains(shard));
-            let cut = self.writer.begin_cut(header.clone(), image_groups)?;
-            Ok(CutSink { cut, is_base, stream_ends, unverified_ends })
-        };
+        let create_sink =
+            |CutDescription { header, image_groups, checkpoint, .. }: &CutDescription| {
+                let mut unverified_ends = BTreeMap::new();
+                if let Some(state) = &self.state {
+                    state.check_successor(checkpoint)?;
+                    unverified_ends.clone_from(&state.stream_ends);
+                    unverified_ends.retain(|shard, _| image_groups.contains(shard));
+                }
+                let mut stream_ends =
+                    previous.map(|state| state.stream_ends.clone()).unwrap_or_default();
+                stream_ends.retain(|shard, _| {
+                    header.shards.contains(shard) && !image_groups.contains(shard)
+                });
+                let cut = self.writer.begin_cut(header.clone(), image_groups)?;
+                Ok(CutSink { cut, is_base, stream_ends, unverified_ends })
+            };
         let (CutSink { cut, stream_ends, unverified_ends, .. }, description) =
             feed.capture_cut(previous.map(|state| &state.checkpoint), create_sink).await?;
         if let Some(&shard) = unverified_ends.keys().next() {

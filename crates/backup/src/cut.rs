@@ -29,7 +29,12 @@ use vatwork_types::{
     request::RequestError,
 };
 
-use crate::{Cluster, archive::Header, clock::{choose_clock_offset_us, get_unix_time_us}, cluster::check_cluster_version};
+use crate::{
+    Cluster,
+    archive::Header,
+    clock::{choose_clock_offset_us, get_unix_time_us},
+    cluster::check_cluster_version,
+};
 
 /// A hold lasts until the slowest leader has answered, so it is postponed while one takes this much
 /// longer than the median.
@@ -241,7 +246,8 @@ impl<'a> Cut<'a> {
     }
 
     pub async fn release_groups(&self) {
-        let releases = self.unreleased_groups.iter().map(|&shard| self.run_step(shard, CutStep::Release));
+        let releases =
+            self.unreleased_groups.iter().map(|&shard| self.run_step(shard, CutStep::Release));
         let _ = timeout(RELEASE_TIMEOUT, join_all(releases)).await;
     }
 }

@@ -25,7 +25,10 @@ use vatwork_control::ClusterOutline;
 use vatwork_kernel::CutError;
 use vatwork_types::{
     NodeId, ShardId,
-    backup::{BackupDirectoryId, BackupRequest, BackupResponse, CutId, FEED_TIMEOUT, FeedId, FeedStep, LogPosition},
+    backup::{
+        BackupDirectoryId, BackupRequest, BackupResponse, CutId, FEED_TIMEOUT, FeedId, FeedStep,
+        LogPosition,
+    },
     request::RequestError,
 };
 
@@ -35,8 +38,8 @@ use crate::{
     capture::ChunkSink,
     cluster::RequestTimeout,
     cut::{
-        AttemptError, Cut, CutPlan, UnfinishedRecovery, check_restore, is_transient,
-        list_groups, read_outline, read_status,
+        AttemptError, Cut, CutPlan, UnfinishedRecovery, check_restore, is_transient, list_groups,
+        read_outline, read_status,
     },
     images::ImageReader,
 };
@@ -240,8 +243,12 @@ impl<'a> ChangeFeed<'a> {
             holders: captures.map(|(&shard, capture)| (shard, capture.holder)).collect(),
         };
         let primary_backup = outline.primary_backup;
-        let description =
-            CutDescription { header, image_groups: image_groups.clone(), checkpoint, primary_backup };
+        let description = CutDescription {
+            header,
+            image_groups: image_groups.clone(),
+            checkpoint,
+            primary_backup,
+        };
         let mut sink = create_sink(&description)?;
         let changes = ChangeReader {
             cluster: self.cluster,

@@ -36,8 +36,7 @@ pub(crate) struct Discovery {
 impl Discovery {
     pub async fn new(transport: Box<dyn Transport>, endpoints: Vec<String>) -> Result<Self> {
         let (answered_addresses, topology) = Default::default();
-        let discovery =
-            Self { transport, endpoints, answered_addresses, topology };
+        let discovery = Self { transport, endpoints, answered_addresses, topology };
         discovery.refresh_topology().await?;
         Ok(discovery)
     }

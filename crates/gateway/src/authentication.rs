@@ -121,7 +121,7 @@ impl Caller {
                         ControlRequest::RecordAction { .. }
                             | ControlRequest::RecordActions(_)
                             | ControlRequest::ConfirmBackup { .. }
- | ControlRequest::ClaimBackup { .. }
+                            | ControlRequest::ClaimBackup { .. }
                     )
             ),
         };

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::ModuleHash;
 
 use crate::{
-    backup::BackupDirectoryId,
     ComponentId, NodeId, ShardId, TokenId,
+    backup::BackupDirectoryId,
     cluster_map::{ClusterMap, TokenRecord},
     format::FormatVersion,
     recovery::{NodeRemoval, RecoveryPlan, RecoveryTicket},
@@ -258,7 +258,10 @@ impl ControlRequest {
     pub fn check_permission(&self, principal: Principal) -> Result<(), RequestError> {
         let is_for_any_token = matches!(
             self,
-            Self::ListShards | Self::ResolveName { .. } | Self::GetNameHistory { .. } | Self::RemovePredecessor { .. }
+            Self::ListShards
+                | Self::ResolveName { .. }
+                | Self::GetNameHistory { .. }
+                | Self::RemovePredecessor { .. }
         );
         if principal.is_operator || is_for_any_token {
             return Ok(());

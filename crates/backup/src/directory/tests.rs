@@ -442,7 +442,8 @@ fn directory_is_private_and_has_one_writer() {
     let get_mode = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o777;
     assert_eq!(get_mode(&path), 0o700);
     assert!(read_files(&path).keys().all(|name| get_mode(&path.join(name)) == 0o600));
-    let get_error = |path| DirectoryWriter::open(path, Some(LONG_RETENTION)).err().unwrap().to_string();
+    let get_error =
+        |path| DirectoryWriter::open(path, Some(LONG_RETENTION)).err().unwrap().to_string();
     assert!(get_error(&path).contains("another backup command"));
     assert!(get_error(parent.path()).contains("holds other files"));
 }

@@ -22,8 +22,8 @@ use vatwork_types::{
 use super::{
     CancellationCheck,
     layout::{
-        CutLocation, HEAD_FILE, Head, LOCK_FILE, Listing, PARTIAL_FILE_PREFIX, SETTINGS_FILE, Settings, format_base_name,
-        format_changes_name, read_head, read_metadata, write_metadata,
+        CutLocation, HEAD_FILE, Head, LOCK_FILE, Listing, PARTIAL_FILE_PREFIX, SETTINGS_FILE,
+        Settings, format_base_name, format_changes_name, read_head, read_metadata, write_metadata,
     },
     reader::{DamagedDirectory, Snapshot},
     retention::RetentionPolicy,
@@ -102,7 +102,9 @@ impl DirectoryWriter {
         let settings = match read_metadata::<Settings>(&path, SETTINGS_FILE) {
             Ok((settings, _)) => Some(settings),
             Err(_) if head.is_none() || retention.is_some() => None,
-            Err(error) => return Err(error.context("its retention is unknown, so pass --retention")),
+            Err(error) => {
+                return Err(error.context("its retention is unknown, so pass --retention"));
+            }
         };
         let retention = retention
             .or(settings.map(|settings| Duration::from_micros(settings.retention_us)))

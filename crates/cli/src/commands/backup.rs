@@ -157,7 +157,8 @@ fn describe_loss(text: &mut Text, shard: ShardId, report: &LossReport) {
 }
 
 pub fn run_backup(arguments: BackupArguments) -> Result<()> {
-    let BackupArguments { continuous, retention, take_over, secondary, status, rate, archive } = arguments;
+    let BackupArguments { continuous, retention, take_over, secondary, status, rate, archive } =
+        arguments;
     let ArchiveArguments { path, output, connection } = archive;
     if status {
         return print_directory_status(&path, &output);

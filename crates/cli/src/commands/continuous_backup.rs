@@ -1,6 +1,12 @@
 //! `vatwork backup --continuous` and `vatwork backup --status`
 
-use std::{cell::RefCell, convert::Infallible, num::NonZeroU32, path::Path, time::{Duration, Instant}};
+use std::{
+    cell::RefCell,
+    convert::Infallible,
+    num::NonZeroU32,
+    path::Path,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;

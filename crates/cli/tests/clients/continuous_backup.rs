@@ -168,7 +168,8 @@ async fn restart_confirms_the_saved_events_while_another_shard_is_unavailable() 
     let report_event = &|event: BackupEvent<'_>| {
         assert!(!matches!(event, BackupEvent::Committed { .. }), "the backup crashes");
     };
-    let mut backup = ContinuousBackup::open(path.as_ref(), Some(Duration::ZERO), report_event).unwrap();
+    let mut backup =
+        ContinuousBackup::open(path.as_ref(), Some(Duration::ZERO), report_event).unwrap();
     let cluster = Cluster {
         operator: &Operator::new(&client),
         request_timeout: CONDITION_TIMEOUT,
@@ -176,7 +177,10 @@ async fn restart_confirms_the_saved_events_while_another_shard_is_unavailable() 
         report_progress: &|_| {},
     };
     assert!(
-        AssertUnwindSafe(backup.run(cluster, BackupRole::Primary { takes_over: false })).catch_unwind().await.is_err()
+        AssertUnwindSafe(backup.run(cluster, BackupRole::Primary { takes_over: false }))
+            .catch_unwind()
+            .await
+            .is_err()
     );
     drop(backup);
     source.run(r#"call events append_events {"count":2}"#);

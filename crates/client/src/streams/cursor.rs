@@ -42,7 +42,8 @@ pub(super) struct Cursor {
 impl Cursor {
     pub fn from_options(stream: &str, options: &StreamOptions) -> Result<Self, StreamError> {
         let Some(text) = &options.cursor else {
-            let (verified_generations, positions, unstarted_partitions, ancestors) = Default::default();
+            let (verified_generations, positions, unstarted_partitions, ancestors) =
+                Default::default();
             let (stream, member) =
                 (stream.to_owned(), options.member.unwrap_or(StreamMember::WHOLE));
             return Ok(Self {

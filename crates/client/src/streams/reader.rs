@@ -330,7 +330,9 @@ impl Reader<'_> {
         // More events can expire before the next request arrives.
         Ok(match error {
             Expired { .. } => streams::StreamStart::Oldest,
-            Lost { .. } | Rewound { .. } => streams::StreamStart::After(self.cursor.get_position(shard)),
+            Lost { .. } | Rewound { .. } => {
+                streams::StreamStart::After(self.cursor.get_position(shard))
+            }
         })
     }
 

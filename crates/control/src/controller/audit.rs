@@ -8,7 +8,9 @@ use vatwork_types::{
     state_machine::AdminRecord,
 };
 
-use super::{Controller, RequestContext, check_length, get_page_size, restore::skip_issued_numbers};
+use super::{
+    Controller, RequestContext, check_length, get_page_size, restore::skip_issued_numbers,
+};
 use crate::{schema::Table, token_history::TokenHistory};
 
 /// Precedes the key of a node's record. No UTF-8 text has this byte, so no note's key can match.
@@ -56,7 +58,8 @@ impl Controller {
         }
         let mut last_sequence = Table::LastArchivedAudit.get_row(&self.state, &[]).unwrap_or(0_u64);
         let after = last_sequence.to_be_bytes();
-        let own_rows = Table::AuditRecords.list_rows::<AuditRecord>(&self.state, &after, usize::MAX);
+        let own_rows =
+            Table::AuditRecords.list_rows::<AuditRecord>(&self.state, &after, usize::MAX);
         for (suffix, _) in &own_rows {
             self.state.delete(&Table::AuditRecords.encode_key(suffix));
         }

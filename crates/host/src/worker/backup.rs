@@ -10,11 +10,7 @@ use vatwork_types::{
     state_machine::Output,
 };
 
-use super::{
-    Event, Machine, Worker,
-    cuts::CutClient,
-    describe_lost_cut,
-};
+use super::{Event, Machine, Worker, cuts::CutClient, describe_lost_cut};
 
 const OVERLOADED: RequestError = RequestError::from_overload(Cause::NotReady, 20);
 

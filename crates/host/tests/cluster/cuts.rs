@@ -9,7 +9,8 @@ use vatwork_storage::LogStore;
 use vatwork_types::{
     ClientId, NodeId, ShardId, TokenId,
     backup::{
-        BackupRequest, BackupResponse, CutId, CutStep, CutWindow, GroupCapture, LogPosition, decode_chunk,
+        BackupRequest, BackupResponse, CutId, CutStep, CutWindow, GroupCapture, LogPosition,
+        decode_chunk,
     },
     cluster_map::{Grant, TokenRecord},
     control::ControlRequest,

@@ -63,7 +63,8 @@ fn start_counter() -> (Cluster, Counter, Principal) {
 #[test]
 fn cut_with_the_longest_hold_succeeds_at_its_first_attempt_after_any_number_of_others() {
     let (mut cluster, mut counter, principal) = start_counter();
-    (0..6).for_each(|_| assert!(attempt_cut(&mut cluster, &mut counter, principal, LONGEST_HOLD_MS)));
+    (0..6)
+        .for_each(|_| assert!(attempt_cut(&mut cluster, &mut counter, principal, LONGEST_HOLD_MS)));
     counter.verify_increments(&mut cluster);
 }
 
@@ -71,7 +72,8 @@ fn cut_with_the_longest_hold_succeeds_at_its_first_attempt_after_any_number_of_o
 fn operator_whose_cuts_hold_for_long_does_not_wait_for_the_next() {
     let (mut cluster, mut counter, _) = start_counter();
     let deadline = cluster.time + Duration::from_secs(6);
-    (0..10).for_each(|_| assert!(attempt_cut(&mut cluster, &mut counter, OPERATOR, LONGEST_HOLD_MS)));
+    (0..10)
+        .for_each(|_| assert!(attempt_cut(&mut cluster, &mut counter, OPERATOR, LONGEST_HOLD_MS)));
     assert!(cluster.time < deadline);
 }
 

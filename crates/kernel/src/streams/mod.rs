@@ -16,7 +16,9 @@ mod waiters;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-pub use history::{Partition, confirm_restored_events, parse_stream_end, parse_stream_epoch_end, read_stream_end};
+pub use history::{
+    Partition, confirm_restored_events, parse_stream_end, parse_stream_epoch_end, read_stream_end,
+};
 use serde::{Deserialize, Serialize};
 pub use staging::{StagedEvents, check_event};
 use vatwork_types::{

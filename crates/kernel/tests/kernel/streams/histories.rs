@@ -106,6 +106,26 @@ fn position_of_another_cluster_resumes_at_the_first_event() {
     assert_eq!(result, Err(StreamError::Rewound { resume: StreamPosition::START }));
 }
 
+// known issue: Lost data and wrong answers
+// trigger: A consumer passes another installation's cursor, with `allows_rewind`, to a cluster that has been
+//   restored or recovered
+// effect: It can [skip earlier events](journal/bugs/rewind-resumes-at-wrong-event.md).
+// avoid: Start without a cursor in a new installation.
+#[test]
+#[should_panic(expected = "the position of another cluster skips events")]
+fn expected_failure_of_another_clusters_position_after_a_restore() {
+    let mut client = Client::new(1);
+    let root = spawn_producer(&mut client, 1).root;
+    append_trades(&mut client, root, &[1, 2]);
+    let (backup, end) = copy_partition(&client);
+    client.restore_shard(1, &backup, 77);
+    let epoch = vatwork_types::Epoch(end.epoch.0 + 1000);
+    let position = StreamPosition { epoch, sequence: end.sequence + 5 };
+    let result = read_page(&mut client, 1, create_read(position));
+    let expected = Err(StreamError::Rewound { resume: StreamPosition::START });
+    assert_eq!(result, expected, "the position of another cluster skips events");
+}
+
 /// The forced replica has uncommitted events of a deposed leader, with the generation and the numbers of other events.
 #[test]
 fn position_of_another_branch_of_the_same_generation_is_refused() {
