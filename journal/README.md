@@ -172,6 +172,7 @@ open bugs.
 - [Strict arguments: the decoder refuses what the type would lose](design/strict-arguments.md)
 - [Ending an incarnation: lifetimes in names, and a sweeper that only reads](design/sweeper.md)
 - [Pacing the log's syncs](design/sync-pacing.md)
+- [Which components belong to a tag](design/tag-membership.md)
 - [One run on 1,000 machines](design/thousand-machines.md)
 - [1,000 shards and 1,000 nodes in release 0.4](design/thousand-nodes.md)
 - [Timers behind earlier messages](design/timer-order.md)
@@ -274,6 +275,7 @@ open bugs.
 - [Automatic cleanup released a reference that a keyed result returned](bugs/drop-releases-keyed-result.md)
 - [A Rust import returned a dead reference](bugs/drop-releases-unread-import.md)
 - [Dropping a Rust client cancelled its unsaved calls](bugs/dropped-client-cancels-calls.md)
+- [A dry run failed for a component that ended meanwhile](bugs/dry-run-fails-for-ended-component.md)
 - [Sessions with an empty key were one session](bugs/empty-session-key.md)
 - [`migrate` bound a subaccount's entry to the root](bugs/entry-bound-to-root.md)
 - [Equal arguments under one key were a conflict](bugs/equal-arguments-conflict.md)
@@ -284,6 +286,7 @@ open bugs.
 - [Adding a field to a defaulted struct was refused](bugs/extended-defaults.md)
 - [An extended large default was refused](bugs/extended-large-default-refused.md)
 - [Three simulator seeds failed after the fixes to proofs and recovery](bugs/failing-simulator-seeds.md)
+- [A failover disabled `--rollback-on-halt`](bugs/failover-disables-rollback-on-halt.md)
 - [A leader change ends a timer's wait for a backlog](bugs/failover-ends-backlog-wait.md)
 - [`token revoke` reported a revocation that never committed](bugs/false-own-revocation.md)
 - [A fenced control group's map replaces the serving one's](bugs/fenced-control-map-prevails.md)
@@ -366,6 +369,7 @@ open bugs.
 - [Tests that release 0.2 had loosened](bugs/loosened-tests.md)
 - [A forced control group made a revoked token valid again](bugs/lost-revocation.md)
 - [A lost shard denied a keyed call that had run](bugs/lost-shard-denies-keyed-call.md)
+- [Four times the errors passed at a low call rate](bugs/low-call-rate-passes-canaries.md)
 - [`migrate` ran another type's step](bugs/migration-by-another-type.md)
 - [`migrate` ran the step of a collection that only a `previous` type holds](bugs/migration-by-previous-type.md)
 - [`migrate` omits the marker of a handler without a receiver](bugs/migration-omits-handler-marker.md)
@@ -377,6 +381,7 @@ open bugs.
 - [After a move, a component trapped on streams that it already used](bugs/move-makes-appends-trap.md)
 - [A move removed closed sessions from their client's quota](bugs/move-resets-client-quota.md)
 - [The move of a tiny component stalled its shard for seconds](bugs/move-rewrites-shared-queue.md)
+- [A moved canary's traps were forgotten](bugs/moved-canary-hides-traps.md)
 - [A moved contract's proof overtook the result that it relayed](bugs/moved-contract-skips-exit-flush.md)
 - [A stored key ran again after its component's host was replaced](bugs/moved-keys-lost-with-host.md)
 - [One map of maps blocked `migrate`](bugs/nested-map-blocks-migrate.md)
@@ -391,6 +396,7 @@ open bugs.
 - [`migrate` failed for one type under two wrappers](bugs/one-default-blocks-migrate.md)
 - [A one-way message that fails after a tail call leaves no dead letter](bugs/one-way-tail-call.md)
 - [One shard filled the disks of another](bugs/other-shard-fills-disks.md)
+- [An outage at the tag's move stranded spawns](bugs/outage-at-tag-move-strands-spawns.md)
 - [An outage refuses a call with a new idempotency key](bugs/outage-refuses-keyed-call.md)
 - [One barrier for all outcomes in transit](bugs/outcome-barrier.md)
 - [A keyed call got the outcome of a later use of its key](bugs/outcome-of-reused-key.md)
@@ -398,6 +404,7 @@ open bugs.
 - [A client's outcomes filled one node's disk](bugs/outcomes-fill-small-disk.md)
 - [A moved predecessor's keyed outcomes were not found](bugs/outcomes-in-former-hosts.md)
 - [A closed HTTP session kept outcomes that nobody could fetch](bugs/outcomes-of-closed-sessions.md)
+- [An outdated rollout moved the tag behind a later release](bugs/outdated-rollout-moves-tag.md)
 - [A proof that a component passed to itself ran before a join of the same delivery](bugs/own-proof-before-join.md)
 - [A moved component's later messages overtook those at its own promise](bugs/own-resolution-overtaken-after-move.md)
 - [`token revoke` failed after revoking its own token](bugs/own-token-revocation.md)
@@ -522,9 +529,13 @@ open bugs.
 - [An audit record lost its token's label](bugs/revoked-token-label.md)
 - [`allows_rewind` repeated a partition, or skipped one](bugs/rewind-resumes-at-wrong-event.md)
 - [A rollback of release 0.3 is undone by its repetition](bugs/rollback-of-release-0-3.md)
+- [A rollout counted upgrades that were undone](bugs/rollout-counts-undone-upgrades.md)
 - [No audit record had the token of a rollout's dry run](bugs/rollout-dry-run-not-audited.md)
 - [A rollout cannot select an old module by its file](bugs/rollout-from-old-module.md)
+- [A rollout's key ignored `from` and the client](bugs/rollout-key-ignores-selector.md)
 - [A rollout outlived its token](bugs/rollout-outlives-token.md)
+- [A rollout passed a version whose calls were all rejected](bugs/rollout-passes-rejected-calls.md)
+- [Reading a rollout during a restore aborted nodes](bugs/rollout-read-aborts-restoring-nodes.md)
 - [`rollout rollback` undid too little, or too much](bugs/rollout-rollback.md)
 - [A soak passed without evidence](bugs/rollout-soak.md)
 - [A rollback misplaced a field between objects of the root's kind](bugs/root-kind-rollback.md)
@@ -543,9 +554,11 @@ open bugs.
 - [Queued proofs wait for later joins, one after another](bugs/serialized-held-proofs.md)
 - [At the session limit, a stored key reads as having no effect](bugs/session-limit-refuses-stored-key.md)
 - [Half a trade in the settlement example](bugs/settlement-traps.md)
+- [`--shadow` reported `same` for versions that paid other amounts](bugs/shadow-reports-same.md)
 - [An upgrade changed the default of the second type that shares an entry name](bugs/shared-entry-defaults.md)
 - [A map's entry vanished if another map's key had its variant](bugs/shared-key-variants.md)
 - [One client's HTTP sends held every HTTP caller of a component](bugs/shared-lane-credit.md)
+- [A stage that ran out of targets skipped its soak](bugs/short-stage-skips-soak.md)
 - [A SIGTERM during a repair was lost](bugs/sigterm-in-repair.md)
 - [Alerts that stayed silent](bugs/silent-alerts.md)
 - [`migrate` skipped the records of a rolled-back version](bugs/skipped-migrations.md)
@@ -574,6 +587,7 @@ open bugs.
 - [A safe change to a strict promised struct was refused](bugs/strict-promised-arguments.md)
 - [A suspended component refused its fix](bugs/suspended-default-blocks-upgrade.md)
 - [Two positional fields of one type can be swapped unseen](bugs/swapped-positional-fields.md)
+- [A release by tag missed components that earlier rollouts had left](bugs/tag-release-misses-components.md)
 - [An upgrade changed the error that a tail call passes on](bugs/tail-call-errors.md)
 - [A tail call of release 0.3 reads as having had no effect](bugs/tail-call-of-release-0-3.md)
 - [A takeover hid the fence from a waiting process](bugs/takeover-hides-fence.md)

@@ -25,7 +25,7 @@ with 2,000 components in a shard, and 318 to 378 ns with 100,000, where each is 
 | A Wilson interval | It trusts tiny samples: one failure of one delivery would refute a rate of 2%. |
 | **Predict each canary from its past, shrunk toward the mean of all. Correct the prediction by the others' mean error, and widen it by their spread** | Chosen. Failures use the Chernoff bound, which holds for any count. |
 
-The first three were reasoned about, not built. A check during the soak needs a score of 12, since there are many, and one at its end 7. A score of 2.5 extends the soak.
+The first three were reasoned about, not built. A check during the soak needs a score of 12, since there are many, and one at its end 7. A score of 2.5 extends the soak, and [0.5 has tightened that](../bugs/low-call-rate-passes-canaries.md).
 
 The first version compared only mean CPU times. With one delivery in 50 taking 100 times as long, the mean's variance hid a slowdown of 45 in up to 45% of the
 trials. The mean of logarithms finds that, but not a version that is slow only at times, so both are tested.

@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A `--shadow` candidate differs in a handler or its context, adds a method, moves, or has a second run
-# effect: The report says `same` for a version that pays 100 times the amount.
-# avoid: Do not rely on `--shadow` alone.
+# test: pass
 """`--shadow` must fail for a version that pays 100 times the amount, although the component moves meanwhile.
 
 The run samples for 12 s. Queries arrive throughout, and payments from the 5th second on. In the 2nd second the account

@@ -1,9 +1,9 @@
 # test: fail
 # known issue: Lost data and wrong answers
-# trigger: A canary's calls are rejected by a tail call, a dropped resolver or a removed method, or it gets few calls
-# effect: A version passes that fails every call, or four times as often.
-# avoid: Use `--manual-promotion`, and check the callers' errors.
-"""A rollout with default options passes a version that fails 40% of its calls, against 10% before.
+# trigger: The canaries get only a few calls of a method in each soak
+# effect: A version that fails four times as often can pass by chance.
+# avoid: Lengthen `--soak`, or use `--manual-promotion`.
+"""A rollout with default options can pass a version that fails 40% of its calls, against 10% before.
 
 30 accounts get 2 calls a second in all, or `--rate N`. Each has a baseline of 100 calls. The control sends 200 a second.
 """

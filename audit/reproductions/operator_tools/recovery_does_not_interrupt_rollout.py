@@ -1,9 +1,5 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: `cluster recover` or `vatwork rollback` undoes a canary's upgrade during its rollout
-# effect: The rollout reports it as upgraded, and later releases by tag miss it.
-# avoid: Check `vatwork list` after the rollout.
-"""`cluster recover` of a data shard undoes a rollout's upgrades, and the rollout completes without `resume`.
+# test: pass
+"""`cluster recover` of a data shard undoes a rollout's upgrades. The rollout must wait for `resume`, and repeat them.
 
 Five nodes. One replica of shard 1 lags while the canaries there are upgraded. Its two other nodes are then lost, and the
 control group keeps its majority. In the control, the replica does not lag.
@@ -50,11 +46,12 @@ def reproduce():
     print(cluster.recover_cluster(lost_nodes))
     assert cluster.wait_until_healthy(90)
     state = get_rollout(cluster, 1)["state"]
+    run_and_print(cluster, "rollout", "resume", 1)
     result = run_and_print(cluster, "rollout", "promote", 1)
     releases = get_releases(cluster, names)
     progress = get_rollout(cluster, 1)["progress"]
     next_result = start_release(cluster, 4, "--stages", "100%")
-    return result.exit_code == 0 and {*releases.values()} != {2}, (
+    return state != "interrupted" or result.exit_code != 0 or {*releases.values()} != {2}, (
         f"state={state} after the recovery; `promote` has exit_code={result.exit_code} and "
         f"upgraded_count={progress['upgraded_count']}, but releases={releases}; the next release has "
         f"exit_code={next_result.exit_code} and leaves releases={get_releases(cluster, names)}"

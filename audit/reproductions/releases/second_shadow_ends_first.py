@@ -1,9 +1,5 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A `--shadow` candidate differs in a handler or its context, adds a method, moves, or has a second run
-# effect: The report says `same` for a version that pays 100 times the amount.
-# avoid: Do not rely on `--shadow` alone.
-"""A second `--shadow` of a component silently ends the first one's sampling, which then passes a version that traps.
+# test: pass
+"""A second `--shadow` of a component ends the first one's sampling, which must not then pass a version that traps.
 
 A `withdraw` of 0 is the same in both versions, and any other amount traps in the new one. The latter begin 5 s into a
 soak of 15 s. The control has no second run.
@@ -39,7 +35,7 @@ def reproduce():
     call_count = send_calls(1, lambda: command.poll() is None)
     output = command.communicate()[0]
     print(output)
-    assert call_count > 100 and "Account.withdraw" in output, call_count
+    assert call_count > 100 and ("Account.withdraw" in output or "not sampled throughout" in output), call_count
     return command.returncode == 0, f"exit_code={command.returncode} after call_count={call_count} that would trap"
 
 

@@ -1,6 +1,6 @@
 # test: fail
 # known issue: Lost data and wrong answers
-# trigger: Components are spawned while a tag moves, or two tags share a module
+# trigger: An `#[init]` is running when a tag moves, the nodes' clocks differ, or two tags share a module
 # effect: Spawns stay on the old module unlisted, or a rollback changes the other tag's components.
 # avoid: Select by `--label`, and check `vatwork list`.
 """A spawn whose `#[init]` is running while a rollout moves its tag keeps the old module, and is not listed.

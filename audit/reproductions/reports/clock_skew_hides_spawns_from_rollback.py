@@ -1,6 +1,6 @@
 # test: fail
 # known issue: Lost data and wrong answers
-# trigger: Components are spawned while a tag moves, or two tags share a module
+# trigger: An `#[init]` is running when a tag moves, the nodes' clocks differ, or two tags share a module
 # effect: Spawns stay on the old module unlisted, or a rollback changes the other tag's components.
 # avoid: Select by `--label`, and check `vatwork list`.
 """The control leader's wall clock is 2 minutes ahead. A release moves a tag, components are spawned, and it is rolled back.

@@ -1,9 +1,5 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: Two plans share an idempotency key, or a component ends during a dry run
-# effect: The second plan gets `completed` and upgrades nothing. The dry run fails where the rollout succeeds.
-# avoid: Use a new key for each plan.
-"""`rollout start --dry-run` says "the rollout would fail" if a selected component terminates meanwhile.
+# test: pass
+"""`rollout start --dry-run` must not say "the rollout would fail" if a selected component terminates meanwhile.
 
 The rollout itself skips such a component and completes. Here one of the tag's components is terminated every few
 milliseconds, as a contract for each trade is. The control terminates none.

@@ -1,10 +1,7 @@
 """Shared by the scripts of this directory: a cluster with tagged accounts, and their releases."""
 
-import collections
-import json
 import os
 import sys
-import time
 from pathlib import Path
 
 from audit.builds import compile_module
@@ -37,21 +34,5 @@ def deploy_accounts(cluster, count):
     return names
 
 
-def count_releases(cluster, names):
-    """Returns the number of accounts that run each release."""
-    return dict(sorted(collections.Counter(cluster.call_method(name, "get_release") for name in names).items()))
-
-
 def start_release(cluster, release, *flags):
     return run_and_print(cluster, "rollout", "start", build_release(release), "--tag", "account", *flags)
-
-
-def halt_trapping_release(cluster, names, *flags):
-    """Starts release 3, and calls each account until a canary's trap has ended the rollout."""
-    process = cluster.start_command("rollout", "start", build_release(3), "--tag", "account", *flags)
-    deadline = time.monotonic() + 60
-    while process.poll() is None and time.monotonic() < deadline:
-        for name in names:
-            cluster.run_command("call", name, "withdraw", json.dumps({"amount": 1}))
-    print(process.communicate(timeout=30)[0])
-    assert process.returncode == 1, "release 3 was expected to halt"

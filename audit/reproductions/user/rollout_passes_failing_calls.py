@@ -1,12 +1,12 @@
 # test: fail
 # known issue: Lost data and wrong answers
-# trigger: A canary's calls are rejected by a tail call, a dropped resolver or a removed method, or it gets few calls
-# effect: A version passes that fails every call, or four times as often.
+# trigger: A canary's calls fail after their delivery, as when the callee rejects its tail call
+# effect: The rollout counts no failure, and passes a version that fails every call.
 # avoid: Use `--manual-promotion`, and check the callers' errors.
 """A rollout completes, and shows no failure, although every call of `pay` to the new version is rejected.
 
 By default the new version's tail call has a wrong argument name. `--dropped_resolver`, `--removed_method` and
-`--renamed_parameter` select other defects. In the control, `pay` returns an error itself.
+`--renamed_parameter` select defects that halt it. In the control, `pay` returns an error itself.
 """
 
 import sys

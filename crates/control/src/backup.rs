@@ -7,7 +7,7 @@ use vatwork_types::{
     ComponentId, NodeId, ShardId,
     backup::{BackupDirectoryId, RestoreProgress, Row},
     control::{NameHistory, NameReservation},
-    rollout::{Rollout, TargetStatus},
+    rollout::{Rollout, RolloutPlan, TargetStatus},
     state::{Write, WriteSet},
 };
 
@@ -107,5 +107,6 @@ pub fn is_copied_row((key, value): Row<'_>) -> bool {
         || is_valid::<Rollout>(Table::Rollouts, row)
         || is_valid::<TargetStatus>(Table::RolloutTargets, row)
         || is_valid::<u64>(Table::RolloutKeys, row)
+        || is_valid::<(u64, RolloutPlan)>(Table::ClientRolloutKeys, row)
         || is_valid::<u64>(Table::LastRollout, row)
 }

@@ -5,7 +5,7 @@ use vatwork_types::{
     ComponentId, RolloutId, ShardId,
     backup::RestoreProgress,
     control::{AuditRecord, NameHistory, NameReservation},
-    rollout::{Rollout, TargetStatus},
+    rollout::{Rollout, RolloutPlan, TargetStatus},
 };
 
 use crate::{CONTROL_FORMAT, map_delta::MapChange, schema::Table, token_history::TokenHistory};
@@ -37,6 +37,7 @@ fn encodings_are_pinned() {
         Rollouts: Rollout,
         RolloutTargets: TargetStatus,
         RolloutKeys: RolloutId,
+        ClientRolloutKeys: (RolloutId, RolloutPlan),
         LastRollout: RolloutId,
         Restore: RestoreProgress,
         DedicatedShards: ShardId,

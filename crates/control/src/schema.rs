@@ -17,7 +17,8 @@
 //! | `k`, token, key of `RecordAction` | the audit sequence |
 //! | `r`, rollout | `Rollout` |
 //! | `t`, rollout, index | `TargetStatus` |
-//! | `q`, key of `RolloutRequest::Start` | `RolloutId` |
+//! | `Q`, client, key of `RolloutRequest::Start` | the `RolloutId`, and the `RolloutPlan` as it was sent |
+//! | `q`, such a key before version 5 | `RolloutId` |
 //! | `o` | the last `RolloutId` |
 //! | `b` | `RestoreProgress` |
 //! | `B` | the Unix time in microseconds of a continuous backup's newest cut |
@@ -62,6 +63,7 @@ pub enum Table {
     Rollouts = b'r',
     RolloutTargets = b't',
     RolloutKeys = b'q',
+    ClientRolloutKeys = b'Q',
     LastRollout = b'o',
     Restore = b'b',
     DedicatedShards = b'd',

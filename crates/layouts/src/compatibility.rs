@@ -29,6 +29,8 @@ pub struct Verdict {
     pub changes: Vec<String>,
     /// What would prevent a rollback, what would be refused with other live records, and lost `#[must_complete]`s.
     pub warnings: Vec<String>,
+    /// The owners that are added or removed, or whose records change.
+    pub changed_owners: Vec<SchemaOwner>,
 }
 
 /// A difference between two modules' interfaces.
@@ -48,7 +50,7 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, RecordLayouts)> {
         return Ok((Verdict { problems, ..Verdict::default() }, layouts));
     }
     let (layouts, problems, warnings) = check.check_live_records()?;
-    let mut verdict = Verdict { problems, warnings, changes: Vec::new() };
+    let mut verdict = Verdict { problems, warnings, ..Verdict::default() };
     let (old_root, new_root) = (&old.manifest.root_kind, &new.manifest.root_kind);
     if old_root != new_root {
         verdict.problems.push(format!("the root kind changes from {old_root:?} to {new_root:?}"));
@@ -68,6 +70,7 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, RecordLayouts)> {
         verdict.changes.push(format!("{owner} is added"));
         changed_owners.push(owner);
     }
+    verdict.changed_owners.extend(changed_owners.iter().copied().cloned());
     let interface_changes = compare_interfaces(old, new, budget)?;
     let is_interface_changed = !interface_changes.is_empty();
     for InterfaceChange { text, effect } in interface_changes {

@@ -123,6 +123,10 @@ pub struct Canaries {
     subjects: HashMap<ComponentId, Subject>,
     /// The upgraded targets that did not answer the latest check.
     pub silent_count: u32,
+    /// The index and the true outcome of each upgraded target whose upgrade a forced recovery has undone.
+    pub undone_upgrades: Vec<(u32, TargetOutcome)>,
+    /// The same for those to which another request has given another module.
+    pub replaced_upgrades: Vec<(u32, TargetOutcome)>,
 }
 
 impl Canaries {
@@ -134,26 +138,31 @@ impl Canaries {
     ) {
         let (mut sampled, mut others) = (Vec::new(), Vec::new());
         let mut free_counts = [if rollout.plan.is_rollback() { 0 } else { SAMPLE_SIZE }; 2];
-        for status in targets {
+        for (index, status) in (0..).zip(targets) {
             let free_count = &mut free_counts[usize::from(status.outcome.is_none())];
             if matches!(status.outcome, Some(TargetOutcome::Skipped { .. })) {
                 continue;
             } else if *free_count > 0 {
                 *free_count -= 1;
-                sampled.push(status);
+                sampled.push((index, status));
             } else if status.outcome.is_some() || rollout.progress.has_unrecorded_requests {
-                others.push(status);
+                others.push((index, status));
             }
         }
         let key = rollout.get_upgrade_key();
-        self.silent_count = 0;
+        (self.silent_count, self.undone_upgrades, self.replaced_upgrades) = Default::default();
         for (statuses, has_methods) in [(sampled, true), (others, false)] {
-            let incarnations =
-                Vec::from_iter(statuses.iter().map(|status| get_new_incarnation(&status.target)));
+            let incarnations = Vec::from_iter(
+                statuses.iter().map(|(_, status)| get_new_incarnation(&status.target)),
+            );
             let mut states = shards.query_states(incarnations.into_iter(), has_methods).await;
-            for status in statuses {
+            for (index, status) in statuses {
                 let component = status.target.component;
-                match states.remove(&component) {
+                let state = states.remove(&component);
+                if let Some(Some(state)) = &state {
+                    self.verify_upgrade(index, status, state);
+                }
+                match state {
                     Some(state) => self.subjects.entry(component).or_default().update(
                         &key,
                         status,
@@ -166,6 +175,26 @@ impl Canaries {
                     }
                 }
             }
+        }
+    }
+
+    fn verify_upgrade(&mut self, index: u32, status: &TargetStatus, state: &TargetState) {
+        let TargetStatus { target, outcome } = status;
+        if *outcome != Some(TargetOutcome::Upgraded)
+            || !state.is_live
+            || state.module == target.module
+        {
+            return;
+        }
+        if state.incarnation <= target.previous_incarnation {
+            self.subjects.remove(&target.component);
+            self.undone_upgrades.push((index, TargetOutcome::Requested));
+        } else {
+            let (component, module) = (target.component, state.module);
+            let cause = format!(
+                "another request has given component={component} module={module:.12} after its upgrade"
+            );
+            self.replaced_upgrades.push((index, TargetOutcome::Failed { cause }));
         }
     }
 

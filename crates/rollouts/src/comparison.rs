@@ -31,6 +31,8 @@ pub enum Confidence {
     Interim,
     /// For the end of a soak.
     Final,
+    /// For the end of a soak that has been extended to its limit. A failure rate that would extend it halts.
+    Expired,
 }
 
 /// One component's counts for one method.
@@ -214,13 +216,18 @@ pub fn compare_method(
     });
     let (cpu_score, cpu_time) =
         if mean.0 > typical.0.max(INCONCLUSIVE_SCORE) { mean } else { typical };
-    let threshold = if confidence == Confidence::Final { FINAL_SCORE } else { INTERIM_SCORE };
+    let (failure_threshold, cpu_threshold) = match confidence {
+        Confidence::Interim => (INTERIM_SCORE, INTERIM_SCORE),
+        Confidence::Final => (FINAL_SCORE, FINAL_SCORE),
+        Confidence::Expired => (INCONCLUSIVE_SCORE, FINAL_SCORE),
+    };
     let has_baseline = failures.expected.count > 0.0;
     let verdict = match () {
         () if !has_baseline => Verdict::NoBaseline,
-        () if failure_score >= threshold => Verdict::MoreFailures,
-        () if cpu_score >= threshold => Verdict::Slower,
-        () if failure_score.max(cpu_score) >= INCONCLUSIVE_SCORE => Verdict::Inconclusive,
+        () if failure_score >= failure_threshold => Verdict::MoreFailures,
+        () if cpu_score >= cpu_threshold => Verdict::Slower,
+        // Any score means that the observed failure rate exceeds its limit.
+        () if failure_score > 0.0 || cpu_score >= INCONCLUSIVE_SCORE => Verdict::Inconclusive,
         () => Verdict::Passed,
     };
     let to_ns = |sample: Sample| (sample.mean.exp() * 1000.0).round() as u64;

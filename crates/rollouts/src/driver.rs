@@ -50,7 +50,7 @@ pub async fn drive_rollout(operator: &Operator, id: RolloutId) -> Result<()> {
         requested_indexes: HashSet::new(),
         canaries: Canaries::default(),
         soak_start: None,
-        has_searched_after_tag_move: false,
+        searched_stage_index: 0,
         next_check_time: Instant::now(),
         min_check_duration: Duration::MAX,
     };
@@ -78,7 +78,8 @@ struct Driver {
     canaries: Canaries,
     /// The revision at which the soak began, and when this driver saw that. No clock step can shorten the soak.
     soak_start: Option<(u64, Instant)>,
-    has_searched_after_tag_move: bool,
+    /// The latest stage at whose start this driver has searched for the tag's new components.
+    searched_stage_index: u32,
     next_check_time: Instant,
     min_check_duration: Duration,
 }
@@ -153,6 +154,19 @@ impl Driver {
     }
 
     async fn advance_stage(&mut self) -> Result<()> {
+        let Rollout { plan, progress: RolloutProgress { stage_index, .. }, .. } = &self.rollout;
+        let (stage_index, is_tag_release) =
+            (*stage_index, plan.tag.is_some() && !plan.is_rollback());
+        if is_tag_release
+            && stage_index > self.searched_stage_index
+            && self.rollout.get_stage_limit().is_some()
+        {
+            // The planned targets may have ended during the soak, and this stage needs canaries too.
+            let map = self.shards.load_cluster_map().await?;
+            self.search_shards(map.shards.into_keys().collect()).await?;
+            self.searched_stage_index = stage_index;
+            return Ok(());
+        }
         let is_idle = self.select_batch().is_empty() && self.count_live_upgrades() == 0;
         if (is_idle || Instant::now() >= self.next_check_time)
             && self.check_canaries(Confidence::Interim, Duration::ZERO).await?
@@ -235,24 +249,20 @@ impl Driver {
 
     /// Takes the next step once no target that answers is left in the stage.
     async fn finish_rollout(&mut self) -> Result<()> {
+        if !self.canaries.replaced_upgrades.is_empty() {
+            return self.retract_upgrades(self.canaries.replaced_upgrades.clone()).await;
+        }
         let Rollout { plan, progress, unsearched_shards, tag_move, .. } = &self.rollout;
         let returned_shards =
             unsearched_shards.iter().filter(|shard| !self.shards.is_silent(**shard));
         let returned_shards = BTreeSet::from_iter(returned_shards.copied());
-        let is_processed = progress.get_pending_count() == 0 && unsearched_shards.is_empty();
+        let is_processed = self.rollout.is_processed();
+        // A stage with a limit is processed here only if it has no canary.
         let is_released = !plan.is_rollback()
             && (is_processed || self.rollout.get_stage_limit().is_none())
             && (progress.upgraded_count > 0 || progress.failed_count == 0);
-        let is_tag_due = is_released && plan.tag.is_some() && !self.has_searched_after_tag_move;
-        if is_tag_due && tag_move.is_none() {
+        if is_released && plan.tag.is_some() && tag_move.is_none() {
             return self.send_step(DriverStep::MoveTag).await;
-        }
-        if is_tag_due {
-            // Components have been spawned with the old module until now.
-            let map = self.shards.load_cluster_map().await?;
-            self.search_shards(map.shards.into_keys().collect()).await?;
-            self.has_searched_after_tag_move = true;
-            return Ok(());
         }
         let needs_trap_counts = plan.get_trap_limit().is_some() && self.canaries.silent_count > 0;
         if is_processed && !needs_trap_counts {
@@ -260,8 +270,17 @@ impl Driver {
         }
         if !returned_shards.is_empty() {
             self.search_shards(returned_shards).await?;
+            if self.rollout.unsearched_shards.is_empty() {
+                return Ok(());
+            }
         }
         self.wait_for_change().await
+    }
+
+    /// The next step reads the targets again.
+    async fn retract_upgrades(&mut self, mut outcomes: Vec<(u32, TargetOutcome)>) -> Result<()> {
+        outcomes.truncate(MAX_BATCH_SIZE as usize);
+        self.send_step(DriverStep::RetractUpgrades(outcomes)).await
     }
 
     /// For a rollout that soaks or awaits its promotion.
@@ -273,13 +292,18 @@ impl Driver {
         let duration = Duration::from_millis(self.rollout.plan.soak_duration_ms);
         let remaining = if is_soaking { duration.saturating_sub(elapsed) } else { Duration::ZERO };
         let is_over = is_soaking && remaining.is_zero();
-        let confidence = if is_over { Confidence::Final } else { Confidence::Interim };
+        let is_extensible = elapsed < duration.saturating_mul(MAX_SOAK_FACTOR);
+        let confidence = match (is_over, is_extensible || duration.is_zero()) {
+            (false, _) => Confidence::Interim,
+            (true, true) => Confidence::Final,
+            (true, false) => Confidence::Expired,
+        };
         if self.check_canaries(confidence, remaining).await? {
             return Ok(());
         }
         let Rollout { progress, acceptance, observation, .. } = &self.rollout;
         let (silent_count, mut methods) = (self.canaries.silent_count, observation.methods.iter());
-        let is_inconclusive = elapsed < duration.saturating_mul(MAX_SOAK_FACTOR)
+        let is_inconclusive = is_extensible
             && methods.any(|comparison| {
                 comparison.verdict == Verdict::Inconclusive
                     && !acceptance.methods.contains(&comparison.method)
@@ -298,7 +322,7 @@ impl Driver {
         self.record_outcomes(Duration::ZERO).await
     }
 
-    /// Stores what the upgraded targets show. Returns whether that has halted the rollout.
+    /// Stores what the upgraded targets show. Returns whether that has halted the rollout, or changed its targets.
     async fn check_canaries(
         &mut self,
         confidence: Confidence,
@@ -327,6 +351,10 @@ impl Driver {
             self.send_step(DriverStep::Observe(observation)).await?;
         }
         let Some(reason) = reason else {
+            if !self.canaries.undone_upgrades.is_empty() {
+                self.retract_upgrades(self.canaries.undone_upgrades.clone()).await?;
+                return Ok(true);
+            }
             self.next_check_time = Instant::now() + self.min_check_duration * CHECK_INTERVAL_FACTOR;
             return Ok(false);
         };

@@ -10,6 +10,7 @@ mod preview;
 mod search;
 mod shadow;
 mod shards;
+mod tag_history;
 mod upgrade;
 
 pub use driver::drive_rollout;

@@ -7,10 +7,18 @@ use vatwork_client::{Operator, Result};
 use vatwork_types::{
     RolloutId,
     request::RequestError,
-    rollout::{MAX_BATCH_SIZE, Rollout, RolloutPlan, RolloutPreview, Target, truncate_text},
+    rollout::{
+        MAX_BATCH_SIZE, Rollout, RolloutPlan, RolloutPreview, Target, TargetOutcome, TargetStatus,
+        truncate_text,
+    },
 };
 
-use crate::{search::Search, shadow::shadow_targets, shards::Shards, upgrade::Upgrader};
+use crate::{
+    search::Search,
+    shadow::shadow_targets,
+    shards::Shards,
+    upgrade::{Upgrader, is_target_outdated},
+};
 
 const MAX_SENTENCE_COUNT: usize = 256;
 
@@ -37,6 +45,12 @@ pub async fn preview_rollout(
         silent_shards: result.silent_shards,
         ..RolloutPreview::default()
     };
+    for TargetStatus { target, outcome } in result.targets {
+        if let Some(TargetOutcome::Failed { cause }) = outcome {
+            preview.target_count += 1;
+            add_failure(&mut preview, target, cause);
+        }
+    }
     let mut results = stream::iter(targets)
         .map(|target| async move { (target, upgrader.preview_target(target).await) })
         .buffered(concurrency as usize);
@@ -56,15 +70,19 @@ pub async fn preview_rollout(
                     all.extend(sentences.into_iter().take(free_count));
                 }
             }
-            Err(error) => {
-                preview.failure_count += 1;
-                preview.failures.push((target.component, truncate_text(error.to_string())));
-                preview.failures.truncate(MAX_BATCH_SIZE as usize);
-            }
+            Err(error) if is_target_outdated(&error) => preview.target_count -= 1,
+            Err(error) => add_failure(&mut preview, target, error.to_string()),
         }
     }
     if is_shadow && !upgradable_targets.is_empty() {
-        preview.shadow_findings = shadow_targets(&shards, &upgradable_targets, duration).await;
+        preview.shadow_findings =
+            shadow_targets(&shards, upgrader, &upgradable_targets, duration).await;
     }
     Ok(preview)
+}
+
+fn add_failure(preview: &mut RolloutPreview, target: Target, cause: String) {
+    preview.failure_count += 1;
+    preview.failures.push((target.component, truncate_text(cause)));
+    preview.failures.truncate(MAX_BATCH_SIZE as usize);
 }

@@ -21,6 +21,7 @@ use vatwork_types::{
 
 use crate::{
     shards::Shards,
+    tag_history::TagHistory,
     upgrade::{find_upgrade, get_new_incarnation, is_upgraded_by},
 };
 
@@ -71,12 +72,14 @@ impl Search<'_> {
                 self.search_shards(&plan.to_filter(), &map.module_tags, &mut result).await;
             result.has_match = !summaries.is_empty();
             self.add_release_targets(summaries, module, &known, &mut result).await;
+            known.extend(result.targets.iter().map(|status| status.target.component));
+            self.add_stranded_components(module, &map.module_tags, &known, &mut result).await?;
         }
         if let Some(source) = plan.rollback_of {
             let source = self.shards.operator.get_rollout(source).await?;
-            self.add_rollback_targets(&source, &known, &mut result).await?;
+            self.add_rollback_targets(&source, &map.module_tags, &known, &mut result).await?;
             known.extend(result.targets.iter().map(|status| status.target.component));
-            self.add_tagged_spawns(&source, &map.module_tags, &known, &mut result).await;
+            self.add_tagged_components(&source, &map.module_tags, &known, &mut result).await?;
         }
         result.targets = interleave_shards(result.targets);
         Ok(result)
@@ -150,6 +153,46 @@ impl Search<'_> {
         }
     }
 
+    /// A release that selects its tag's module misses the components that the tag's rollouts have left on another one.
+    /// They fail, unless the release is of the tag's module itself, and so a retry.
+    async fn add_stranded_components(
+        &self,
+        module: ModuleHash,
+        tags: &BTreeMap<String, ModuleHash>,
+        known: &HashSet<ComponentId>,
+        result: &mut SearchResult,
+    ) -> Result<()> {
+        let (Rollout { plan, tag_move, .. }, operator) = (self.rollout, &self.shards.operator);
+        let Some(tag) = &plan.tag else { return Ok(()) };
+        let tagged_module =
+            tag_move.map(|tag_move| tag_move.previous_module).or(tags.get(tag).copied());
+        let Some(tagged_module) = tagged_module.filter(|hash| hash.to_string() == plan.from) else {
+            return Ok(());
+        };
+        let history = TagHistory::load(operator, self.rollout).await?;
+        let mut outdated_modules = history.list_modules();
+        outdated_modules.retain(|other| ![module, tagged_module].contains(other));
+        if outdated_modules.is_empty() {
+            return Ok(());
+        }
+        let filter = ComponentFilter { module_prefix: String::new(), ..plan.to_filter() };
+        let mut summaries = self.search_shards(&filter, tags, result).await;
+        summaries.retain(|summary| {
+            outdated_modules.contains(&summary.module) && !known.contains(&summary.component)
+        });
+        let members = history.find_members(operator, &summaries).await?;
+        for summary in summaries.iter().filter(|summary| members.contains(&summary.component)) {
+            let cause = format!(
+                "an earlier rollout of tag={tag:?} has left component={} on module={:.12}; release the \
+                 tag's module={tagged_module:.12} again first, or select by --label",
+                summary.component, summary.module
+            );
+            let outcome = (module != tagged_module).then_some(TargetOutcome::Failed { cause });
+            result.targets.push(TargetStatus { target: create_target(summary, module), outcome });
+        }
+        Ok(())
+    }
+
     /// When the current incarnation of each component began. Lacks the components of silent shards.
     async fn query_start_times(
         &self,
@@ -172,9 +215,11 @@ impl Search<'_> {
     async fn add_rollback_targets(
         &self,
         source: &Rollout,
+        tags: &BTreeMap<String, ModuleHash>,
         known: &HashSet<ComponentId>,
         result: &mut SearchResult,
     ) -> Result<()> {
+        let is_tag_restored = is_tag_restored(source, tags);
         let mut candidates = self.shards.operator.list_rollout_targets(source.id).await?;
         candidates.retain(|TargetStatus { target, outcome }| {
             !matches!(outcome, Some(TargetOutcome::Skipped { .. }))
@@ -190,9 +235,11 @@ impl Search<'_> {
         for status in &candidates {
             let component = status.target.component;
             match states.get(&component).filter(|_| !uncancelled.contains(&component)) {
-                Some(state) => result
-                    .targets
-                    .extend(state.as_ref().and_then(|state| plan_rollback(source, status, state))),
+                Some(state) => result.targets.extend(
+                    state
+                        .as_ref()
+                        .and_then(|state| plan_rollback(source, is_tag_restored, status, state)),
+                ),
                 None if status.outcome.is_some() || source.progress.has_unrecorded_requests => {
                     result.silent_shards.insert(component.shard);
                 }
@@ -239,29 +286,53 @@ impl Search<'_> {
         failures.filter_map(std::future::ready).collect().await
     }
 
-    /// Adds the components that were spawned with the module to which `source` has moved its tag.
-    async fn add_tagged_spawns(
+    /// Adds the components that run the module to which `source` has moved its tag: those that were spawned with it,
+    /// and those to which the tag's other rollouts have given it.
+    async fn add_tagged_components(
         &self,
         source: &Rollout,
         tags: &BTreeMap<String, ModuleHash>,
         known: &HashSet<ComponentId>,
         result: &mut SearchResult,
-    ) {
-        let Some(TagMove { previous_module, module }) = source.tag_move else { return };
-        if previous_module == module {
-            return;
+    ) -> Result<()> {
+        let Some(TagMove { previous_module, module }) = source.tag_move else { return Ok(()) };
+        // A later release can have moved the tag to the same module.
+        if previous_module == module || get_tagged_module(source, tags) == Some(module) {
+            return Ok(());
         }
         let filter =
             ComponentFilter { module_prefix: module.to_string(), ..source.plan.to_filter() };
         let mut summaries = self.search_shards(&filter, tags, result).await;
-        summaries.retain(|summary| summary.incarnation == 1 && !known.contains(&summary.component));
-        let start_times = self.query_start_times(summaries.iter(), result).await;
+        summaries.retain(|summary| !known.contains(&summary.component));
+        let spawns = summaries.iter().filter(|summary| summary.incarnation == 1);
+        let start_times = self.query_start_times(spawns, result).await;
+        let (operator, mut members) = (&self.shards.operator, HashSet::new());
+        if is_tag_restored(source, tags) && !summaries.is_empty() {
+            members = TagHistory::load(operator, source)
+                .await?
+                .find_members(operator, &summaries)
+                .await?;
+        }
         summaries.retain(|summary| {
             start_times.get(&summary.component) > Some(&source.creation_unix_time_us)
+                || members.contains(&summary.component)
         });
         let targets = summaries.iter().map(|summary| create_target(summary, previous_module));
         result.targets.extend(targets.map(|target| TargetStatus { target, outcome: None }));
+        Ok(())
     }
+}
+
+fn get_tagged_module(rollout: &Rollout, tags: &BTreeMap<String, ModuleHash>) -> Option<ModuleHash> {
+    tags.get(rollout.plan.tag.as_ref()?).copied()
+}
+
+/// Whether `source` has moved its tag, and the tag has its previous module again. None of its components may then
+/// stay on the module of `source`, whichever upgrade has given it that.
+fn is_tag_restored(source: &Rollout, tags: &BTreeMap<String, ModuleHash>) -> bool {
+    source.tag_move.is_some_and(|TagMove { previous_module, module }| {
+        previous_module != module && get_tagged_module(source, tags) == Some(previous_module)
+    })
 }
 
 fn create_target(summary: &ComponentSummary, module: ModuleHash) -> Target {
@@ -272,6 +343,7 @@ fn create_target(summary: &ComponentSummary, module: ModuleHash) -> Target {
 /// `None` if there is nothing to undo.
 fn plan_rollback(
     source: &Rollout,
+    is_tag_restored: bool,
     status: &TargetStatus,
     state: &TargetState,
 ) -> Option<TargetStatus> {
@@ -281,7 +353,8 @@ fn plan_rollback(
     let cause = if !state.is_live || (!is_latest && state.module == previous_module) {
         return None;
     } else if is_upgraded_by(&source.get_upgrade_key(), status, state) {
-        (!is_latest).then(|| format!("another request has upgraded it since rollout {id}"))
+        let is_due = is_latest || (is_tag_restored && state.module == status.target.module);
+        (!is_due).then(|| format!("another request has upgraded it since rollout {id}"))
     } else if may_be_requested && is_latest && find_upgrade(&status.target, state).is_some() {
         Some(format!(
             "its upgrade lacks the key of rollout {id}; to undo it, run `vatwork rollback {component}`"

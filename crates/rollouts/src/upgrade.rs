@@ -33,6 +33,16 @@ pub fn is_upgraded_by(key: &str, status: &TargetStatus, state: &TargetState) -> 
             || record.is_some_and(|record| record.key.as_deref() == Some(key)))
 }
 
+/// Whether `error` means that the target has ended or changed since it was planned. A rollout skips such a target.
+pub fn is_target_outdated(error: &ServiceError) -> bool {
+    matches!(
+        error,
+        ServiceError::IncarnationMismatch { .. }
+            | ServiceError::AlreadyTerminated
+            | ServiceError::Cancelled
+    )
+}
+
 pub struct Upgrader {
     operator: Operator,
     plan: RolloutPlan,
@@ -62,12 +72,7 @@ impl Upgrader {
         }
         let Err(error) = result else { return Ok(TargetOutcome::Upgraded) };
         let cause = truncate_text(error.to_string());
-        if !matches!(
-            error,
-            ServiceError::IncarnationMismatch { .. }
-                | ServiceError::AlreadyTerminated
-                | ServiceError::Cancelled
-        ) {
+        if !is_target_outdated(&error) {
             return Ok(TargetOutcome::Failed { cause });
         }
         // Another driver, or one that crashed, may have performed the upgrade.

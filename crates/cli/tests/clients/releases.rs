@@ -296,3 +296,58 @@ fn restored_backup_has_the_tags_and_does_not_continue_a_rollout() {
     assert_contains(&restored.run("rollout resume 1"), "awaiting promotion");
     assert_contains(&restored.run("rollout promote 1"), "3 of 3");
 }
+
+#[test]
+fn canary_that_another_request_has_restored_halts_the_release_and_the_next_until_it_is_retried() {
+    let cluster = start_cluster(1, "test_account_v1", 3);
+    cluster.run("tag set account test_account_v1.wasm");
+    let start = "rollout start test_account_v2.wasm --tag account --soak 0s";
+    let status = cluster.run_json(&format!("{start} --canary 1 --manual-promotion"));
+    let canary = status["targets"][0]["target"]["component"].as_str().unwrap();
+    cluster.run(&format!("rollback {canary}"));
+    cluster.assert_failure("rollout promote 1", &format!("has given component={canary}"));
+    assert_contains(&cluster.run("rollout resume 1 --force"), "2 of 3");
+
+    let next = "rollout start test_account_v3.wasm --tag account --soak 0s --allow-irreversible";
+    cluster.assert_failure(&format!("{next} --dry-run"), "failure_count=1");
+    cluster.assert_failure(next, &format!("has left component={canary}"));
+    assert_eq!(count_versions(&cluster), [1, 2, 0]);
+    assert_contains(&cluster.run(start), "1 of 1");
+    assert_contains(&cluster.run(next), "3 of 3");
+}
+
+#[test]
+fn rollback_of_a_tag_restores_what_the_tags_other_rollouts_have_given_its_module() {
+    let cluster = start_cluster(1, "test_account_v1", 3);
+    cluster.run("tag set account test_account_v1.wasm");
+    let start = "rollout start test_account_v2.wasm --tag account --soak 0s";
+    cluster.run(&format!("{start} --manual-promotion"));
+    cluster.run("rollout abort 1");
+    assert_contains(&cluster.run(start), "2 of 2");
+    cluster.run("rollout start test_account_v3.wasm --tag account --soak 0s --allow-irreversible");
+    cluster.run("rollout rollback 3");
+    assert_contains(&cluster.run("rollout rollback 2"), "3 of 3");
+    assert_eq!(count_versions(&cluster), [3, 0, 0]);
+
+    // The repeated rollback leaves what belongs to the later release.
+    cluster.run(start);
+    cluster.run("deploy later tag:account");
+    cluster.run("rollout rollback 2");
+    assert_eq!(count_versions(&cluster), [0, 4, 0]);
+}
+
+#[test]
+fn stage_whose_targets_have_ended_takes_the_tags_new_components_and_does_not_move_the_tag() {
+    let cluster = start_cluster(1, "test_account_v1", 3);
+    cluster.run("tag set account test_account_v1.wasm");
+    let status = cluster.run_json(
+        "rollout start test_account_v2.wasm --tag account --soak 0s --stages 1,2,100% --manual-promotion",
+    );
+    for (index, status) in status["targets"].as_array().unwrap().iter().enumerate() {
+        cluster.run(&format!("terminate {}", status["target"]["component"].as_str().unwrap()));
+        cluster.run(&format!("deploy next{index} tag:account"));
+    }
+    assert_contains(&cluster.run("rollout promote 1"), "awaiting promotion");
+    cluster.run("deploy newest tag:account");
+    assert_eq!(count_versions(&cluster), [3, 1, 0]);
+}

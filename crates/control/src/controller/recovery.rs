@@ -82,6 +82,7 @@ impl Controller {
             if has_new_lost_node || !self.map.pending_recoveries.contains_key(&shard) {
                 self.record_map_change(context, format!("recover shard={shard}"));
                 self.freeze_shard(shard, excused_nodes.clone());
+                self.interrupt_active_rollouts();
             }
         }
         self.remove_lost_nodes(context, &lost_nodes);

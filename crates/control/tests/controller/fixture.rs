@@ -105,6 +105,12 @@ impl Fixture {
         self.commit_batch();
     }
 
+    pub fn run_restore_step(&mut self, step: vatwork_types::backup::RestoreStep) {
+        let reply_to = ReplyAddress { node: NodeId(1), connection_id: 1, request_id: 1 };
+        self.controller.run_restore_step(self.now, reply_to, OPERATOR, [1; 32], step).unwrap();
+        self.commit_batch();
+    }
+
     pub fn execute_request_as(
         &mut self,
         principal: Principal,

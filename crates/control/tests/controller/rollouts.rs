@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use vatwork_types::{
-    RolloutId, ShardId, TokenId,
+    ClientId, RolloutId, ShardId, TokenId,
     abi::{ModuleHash, Value},
+    backup::RestoreStep,
     cluster_map::{Grant, ReleaseScope},
     control::{ControlRequest, ControlResponse},
     hash_module,
+    recovery::NodeRemoval,
     request::{Principal, Response},
     rollout::{
         Acceptance, DriverStep, Rollout, RolloutCommand, RolloutPlan, RolloutRequest,
@@ -79,7 +81,11 @@ impl Fixture {
     }
 
     fn send_step(&mut self, step: DriverStep) -> Result<Rollout, String> {
-        let Rollout { id: rollout, revision, progress, .. } = self.get_rollout(ROLLOUT);
+        self.send_step_to(ROLLOUT, step)
+    }
+
+    fn send_step_to(&mut self, rollout: RolloutId, step: DriverStep) -> Result<Rollout, String> {
+        let Rollout { revision, progress, .. } = self.get_rollout(rollout);
         let target_revision = progress.target_revision;
         self.request_rollout(RolloutRequest::Step { rollout, revision, target_revision, step })
     }
@@ -449,4 +455,128 @@ fn arguments_are_hidden_from_tokens_that_can_neither_read_state_nor_run_the_roll
         let response = request_as(&mut fixture, token, RolloutRequest::List { after: None });
         assert_eq!(response, RolloutResponse::Rollouts(vec![*rollout]));
     }
+}
+
+#[test]
+fn unfinished_restore_refuses_every_request_that_reads_targets() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=3, 3));
+    fixture.run_restore_step(RestoreStep::Begin { generation: 1 });
+    let plan = RolloutPlan { rollback_of: Some(ROLLOUT), ..RolloutPlan::default() };
+    let requests = [
+        RolloutRequest::ListTargets { rollout: ROLLOUT, first_index: 0 },
+        RolloutRequest::Start { key: "key".into(), plan },
+    ];
+    for expected_cause in ["restore", "does not exist"] {
+        for request in &requests {
+            let refusal = fixture.request_rollout(request.clone()).unwrap_err();
+            assert!(refusal.contains(expected_cause), "{refusal}");
+        }
+        fixture.run_restore_step(RestoreStep::Finish);
+    }
+}
+
+#[test]
+fn stage_that_runs_out_of_targets_soaks_and_awaits_its_promotion() {
+    let stages = vec![Stage::Count(7), Stage::Count(8), Stage::ALL];
+    let mut fixture =
+        start_rollout(RolloutPlan { stages, manual_promotion: true, ..create_plan() });
+    assert_eq!(fixture.record_outcomes(0, vec![Upgraded; 6]).unwrap().state, RolloutState::Soaking);
+    let revision = fixture.send_step(DriverStep::EndSoak).unwrap().revision;
+    assert!(fixture.send_step(DriverStep::Complete).unwrap_err().contains("AwaitingPromotion"));
+    fixture.send_command(revision, RolloutCommand::Promote).unwrap();
+    assert_eq!(fixture.send_step(DriverStep::Complete).unwrap().state, RolloutState::Completed);
+}
+
+#[test]
+fn halt_starts_the_rollback_of_upgrades_whose_results_are_not_recorded() {
+    for is_requested in [false, true] {
+        let mut fixture = start_rollout(RolloutPlan { rollback_on_halt: true, ..create_plan() });
+        if is_requested {
+            fixture.send_step(DriverStep::BeginBatch(vec![0])).unwrap();
+        }
+        let rollout = fixture.send_step(DriverStep::Halt { reason: "traps".into() }).unwrap();
+        assert_eq!(rollout.rollback.is_some(), is_requested);
+    }
+}
+
+#[test]
+fn key_belongs_to_one_client_and_to_the_plan_as_it_was_sent() {
+    let mut fixture = start_rollout(create_plan());
+    let plan = RolloutPlan { from: hash_module(b"other").to_string(), ..create_plan() };
+    assert!(fixture.start_plan("key", plan.clone()).unwrap_err().contains("another plan"));
+    let request = ControlRequest::Rollout(RolloutRequest::Start { key: "key".into(), plan }.into());
+    fixture.execute_request_as(Principal { client: ClientId(7), ..OPERATOR }, request);
+    assert_eq!(fixture.list_rollouts().len(), 2);
+    assert_eq!(fixture.start_plan("key", create_plan()).unwrap().id, ROLLOUT);
+}
+
+fn recover_shard(fixture: &mut Fixture) {
+    let (lost_nodes, excused_nodes) = Default::default();
+    let removal = NodeRemoval { lost_nodes, excused_nodes, shards: [(ShardId(1), 0)].into() };
+    assert_eq!(fixture.execute_request(ControlRequest::RemoveLostNodes(removal)), Response::Done);
+}
+
+#[test]
+fn recovery_of_a_shard_interrupts_a_rollout_whose_undone_upgrades_are_then_repeated() {
+    let mut fixture = start_rollout(create_plan());
+    fixture.record_outcomes(0, vec![Upgraded]).unwrap();
+    recover_shard(&mut fixture);
+    let Rollout { state, revision, .. } = fixture.get_rollout(ROLLOUT);
+    assert_eq!(state, RolloutState::Interrupted);
+    fixture.send_command(revision, RolloutCommand::Resume { force: false }).unwrap();
+    let step = DriverStep::RetractUpgrades(vec![(0, TargetOutcome::Requested)]);
+    let Rollout { state, progress, .. } = fixture.send_step(step).unwrap();
+    assert_eq!((state, progress.get_pending_count()), (RolloutState::Running, 6));
+}
+
+fn create_tag_release(wasm: &str) -> RolloutPlan {
+    let (module, tag) = (Some(hash_module(wasm.as_bytes())), Some("stable".into()));
+    RolloutPlan { module, tag, ..RolloutPlan::default() }
+}
+
+/// The rollout of `plan` has no targets.
+fn complete_rollout(fixture: &mut Fixture, key: &str, plan: RolloutPlan) {
+    let Rollout { id, plan, .. } = fixture.start_plan(key, plan).unwrap();
+    let end_search = DriverStep::EndSearch { unsearched_shards: [].into() };
+    fixture.send_step_to(id, end_search.clone()).unwrap();
+    if !plan.is_rollback() {
+        fixture.send_step_to(id, DriverStep::MoveTag).unwrap();
+        let refusal = fixture.send_step_to(id, DriverStep::Complete);
+        assert!(refusal.is_err(), "the shards must be searched after the tag's move");
+        fixture.send_step_to(id, end_search).unwrap();
+    }
+    fixture.send_step_to(id, DriverStep::Complete).unwrap();
+}
+
+#[test]
+fn rollback_moves_its_tag_only_while_no_later_release_stands() {
+    let mut fixture = create_fixture();
+    fixture.execute_request(ControlRequest::PutModule { wasm: "newer".into() });
+    let create_rollback =
+        |id| RolloutPlan { rollback_of: Some(RolloutId(id)), ..Default::default() };
+    let steps = [
+        (create_tag_release("new"), "new"),
+        (create_rollback(1), "old"),
+        (create_tag_release("new"), "new"),
+        (create_rollback(1), "new"),
+        (create_tag_release("newer"), "newer"),
+        (create_rollback(5), "new"),
+        (create_rollback(3), "old"),
+    ];
+    for (index, (plan, expected_wasm)) in steps.into_iter().enumerate() {
+        complete_rollout(&mut fixture, &index.to_string(), plan);
+        let expected = hash_module(expected_wasm.as_bytes());
+        assert_eq!(fixture.map.module_tags["stable"], expected, "index={index}");
+    }
+}
+
+#[test]
+fn rollout_is_not_resumed_beside_or_after_a_later_release_of_its_tag() {
+    let mut fixture = start_rollout(create_tag_release("new"));
+    fixture.execute_request(ControlRequest::PutModule { wasm: "newer".into() });
+    let revision = fixture.send_step(DriverStep::Halt { reason: "traps".into() }).unwrap().revision;
+    fixture.start_plan("later", create_tag_release("newer")).unwrap();
+    assert!(fixture.send_command(revision, FORCE).unwrap_err().contains("rollout=2 is active"));
+    complete_rollout(&mut fixture, "later", create_tag_release("newer"));
+    assert!(fixture.send_command(revision, FORCE).unwrap_err().contains("rollout=2 has moved"));
 }

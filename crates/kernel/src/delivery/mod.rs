@@ -159,7 +159,12 @@ impl Kernel {
             Err(reason @ Reason::Trapped { .. }) => {
                 self.fail_event(component, lane, &transaction, reason.into());
             }
-            Err(reason) => self.reject_event(component, lane, reason.into()),
+            Err(reason) => {
+                if let Reason::NoSuchMethod { kind, method } = &reason {
+                    self.activity.record_missing_method(component, kind, method);
+                }
+                self.reject_event(component, lane, reason.into())
+            }
         }
     }
 

@@ -6,7 +6,7 @@
 use std::{rc::Rc, time::Duration};
 
 use rustc_hash::FxHashMap;
-use vatwork_abi::{ModuleHash, Reason, Rejection, services::UpgradeOptions};
+use vatwork_abi::{ModuleHash, Reason, Rejection, SchemaOwner, services::UpgradeOptions};
 use vatwork_types::{
     ComponentId, MonotonicTime,
     engine::{ExecutionStatus, GuestModule, ModuleStatus},
@@ -17,17 +17,20 @@ use super::{FUEL_PER_NS, Purpose};
 use crate::{
     Kernel,
     identity::{HolderId, Identity},
+    inspect::method_meter::EntryIndex,
     names::{DURABLE, get_lifetime},
     storage::{
         encode,
-        rows::{Event, Lane},
+        rows::{Event, Lane, Referent},
+        schema::{EntryKey, WatcherKey},
     },
-    transaction::{Footprint, Scope, Version},
+    transaction::{Footprint, Scope, Version, get_schema_name},
 };
 
 /// A component is sampled for this long after each query.
 const LEASE_DURATION: Duration = Duration::from_secs(10);
-/// The pause after a sample is this multiple of its cost, so samples take about 5% of the shard's time.
+/// A method's pause after a sample is this multiple of its cost for each sampled method, so samples take about 5% of
+/// the shard's time.
 const PAUSE_FACTOR: u64 = 20;
 /// A sample cannot yield the thread. The old module gets one slice of fuel, and the new one this many.
 const MAX_SLICE_COUNT: u32 = 8;
@@ -43,7 +46,8 @@ struct Shadow {
 #[derive(Default)]
 pub struct Shadows {
     components: FxHashMap<HolderId, Shadow>,
-    next_sample_time: MonotonicTime,
+    /// By the new module and the method. With one pause for all, only the first delivery of each burst would be sampled.
+    next_sample_times: FxHashMap<(ModuleHash, EntryIndex), MonotonicTime>,
     /// The latest of all components.
     expiry_time: MonotonicTime,
 }
@@ -53,6 +57,7 @@ type Trial = Result<Footprint, Rejection<Identity>>;
 
 impl Kernel {
     /// Starts or continues the sampling, and returns the findings of `run`. A higher `run` replaces a lower one.
+    /// They include `NotSampled` while `run` is replaced, or this node has not compiled `module`.
     pub(crate) fn renew_shadow(
         &mut self,
         component: ComponentId,
@@ -60,16 +65,23 @@ impl Kernel {
         module: ModuleHash,
     ) -> Option<Vec<ShadowFinding>> {
         let (holder, now) = (self.require_component(component).ok()?, self.now.monotonic);
+        let lacks_module = self.store.get_live_incarnation(holder).is_some()
+            && !matches!(self.engine.get_module_status(module), ModuleStatus::Ready(_));
         let (shadows, expiry_time) = (&mut self.executions.shadows, now + LEASE_DURATION);
         let create_shadow = || Shadow { run, module, expiry_time, findings: Vec::new() };
         let shadow = shadows.components.entry(holder).or_insert_with(create_shadow);
         if shadow.run < run || shadow.expiry_time <= now {
             *shadow = create_shadow();
         }
-        (shadow.run == run).then(|| {
+        let mut findings = Vec::new();
+        if shadow.run == run {
             (shadow.expiry_time, shadows.expiry_time) = (expiry_time, expiry_time);
-            shadow.findings.clone()
-        })
+            findings.clone_from(&shadow.findings);
+        }
+        if shadow.run != run || lacks_module {
+            findings.push(ShadowFinding::from_unsampled_component(component));
+        }
+        Some(findings)
     }
 
     /// `module` is about to receive the head of `lane` as `version`.
@@ -81,22 +93,28 @@ impl Kernel {
         version: &Version,
     ) {
         let (shadows, now) = (&mut self.executions.shadows, self.now.monotonic);
-        if shadows.components.is_empty() || now < shadows.next_sample_time {
+        if shadows.components.is_empty() {
             return;
         }
         if shadows.expiry_time <= now {
-            shadows.components = FxHashMap::default();
+            *shadows = Shadows::default();
         }
         let Some(shadow) =
             shadows.components.get(&component).filter(|shadow| now < shadow.expiry_time)
         else {
             return;
         };
-        let (hash, initial_cost_ns) = (shadow.module, self.store.get_cost_ns());
+        let hash = shadow.module;
+        let Some(entry) = self.find_comparable_entry(component, lane, version) else { return };
+        if now < *self.executions.shadows.next_sample_times.entry((hash, entry)).or_default() {
+            return;
+        }
+        let initial_cost_ns = self.store.get_cost_ns();
         let finding = self.compare_modules_on_event(component, lane, (module, version), hash);
         let shadows = &mut self.executions.shadows;
-        shadows.next_sample_time =
-            now + Duration::from_nanos((self.store.get_cost_ns() - initial_cost_ns) * PAUSE_FACTOR);
+        let factor = PAUSE_FACTOR * shadows.next_sample_times.len() as u64;
+        let pause = Duration::from_nanos((self.store.get_cost_ns() - initial_cost_ns) * factor);
+        shadows.next_sample_times.insert((hash, entry), now + pause);
         if let (Some(finding), Some(Shadow { findings, .. })) =
             (finding, shadows.components.get_mut(&component))
         {
@@ -104,7 +122,33 @@ impl Kernel {
         }
     }
 
-    /// `None` if the event does not suit a comparison.
+    /// What `version` runs for the head of `lane`. `None` if that event does not suit a comparison.
+    fn find_comparable_entry(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        Version { manifest, schemas, .. }: &Version,
+    ) -> Option<EntryIndex> {
+        let name = match *self.store.peek_event(component, lane) {
+            Event::Message(ref message) => match message.target {
+                // A transient object would not survive the upgrade.
+                Identity::Object(target) if get_lifetime(target.name) == DURABLE => target.name,
+                _ => return None,
+            },
+            Event::Notification { watcher, .. } => {
+                let handler = self.store.get(WatcherKey(component, watcher))?.handler;
+                return EntryIndex::find_handler(manifest, get_schema_name(schemas, handler));
+            }
+            _ => return None,
+        };
+        let Referent::Object(object) = &self.store.get(EntryKey(component, name))?.referent else {
+            return None;
+        };
+        let kind = get_schema_name(schemas, object.kind);
+        EntryIndex::find_method(manifest, kind, &self.store.peek_message(component, lane).method)
+    }
+
+    /// `None` if the modules cannot be compared.
     fn compare_modules_on_event(
         &mut self,
         component: HolderId,
@@ -112,15 +156,6 @@ impl Kernel {
         (old_module, old_version): (&Rc<dyn GuestModule>, &Version),
         hash: ModuleHash,
     ) -> Option<ShadowFinding> {
-        match *self.store.peek_event(component, lane) {
-            // A transient object would not survive the upgrade.
-            Event::Message(ref message) if matches!(message.target, Identity::Object(target) if get_lifetime(target.name) == DURABLE) =>
-                {}
-            Event::Notification { watcher, .. } => {
-                (!self.is_watcher_cancelled(component, watcher)).then_some(())?
-            }
-            _ => return None,
-        }
         // The dry run that precedes the sampling has compiled it.
         let ModuleStatus::Ready(new_module) = self.engine.get_module_status(hash) else {
             return None;
@@ -130,20 +165,21 @@ impl Kernel {
         let accepted = self.check_module(component, hash, &*new_module, &options).ok()?;
         let new_version = Version { incarnation: old_version.incarnation, ..accepted.version };
 
+        let owners = &accepted.verdict.changed_owners;
         let (old_trial, finding) =
-            self.run_trial(component, lane, old_module, old_version.clone(), 1);
+            self.run_trial(component, lane, old_module, old_version.clone(), owners, 1);
         let (old_trial, finding) = old_trial.zip(finding)?;
         let (new_trial, _) =
-            self.run_trial(component, lane, &new_module, new_version, MAX_SLICE_COUNT);
-        let has_same_types = accepted.verdict.changes.is_empty();
+            self.run_trial(component, lane, &new_module, new_version, owners, MAX_SLICE_COUNT);
         let outcome = match (old_trial, new_trial) {
             (_, None) => ShadowOutcome::TooSlow,
             (Ok(old), Some(Ok(new))) if old.results != new.results => ShadowOutcome::OtherResult,
             (Ok(old), Some(Ok(new))) if old.messages != new.messages => {
                 ShadowOutcome::OtherMessages
             }
-            (Ok(old), Some(Ok(new))) if has_same_types && old.writes != new.writes => {
-                ShadowOutcome::OtherState
+            (Ok(old), Some(Ok(new))) if old.writes != new.writes => ShadowOutcome::OtherState,
+            (Ok(old), Some(Ok(new))) if old.changed_type_writes != new.changed_type_writes => {
+                ShadowOutcome::UncomparedState
             }
             (Ok(_), Some(Ok(_))) => ShadowOutcome::Same,
             (Err(_), Some(Ok(_))) => ShadowOutcome::NewSuccess,
@@ -167,6 +203,7 @@ impl Kernel {
         lane: Lane,
         module: &Rc<dyn GuestModule>,
         version: Version,
+        changed_owners: &[SchemaOwner],
         slice_count: u32,
     ) -> (Option<Trial>, Option<ShadowFinding>) {
         let (mut transaction, mut names) =
@@ -210,7 +247,10 @@ impl Kernel {
                 .add_cost(super::DELIVERY_COST_NS + fuel_used.min(limits.slice_fuel) / FUEL_PER_NS);
             let rejection =
                 result.unwrap_or_else(|message| Some(Reason::Trapped { message }.into()));
-            return (Some(rejection.map_or_else(|| Ok(transaction.get_footprint()), Err)), finding);
+            return (
+                Some(rejection.map_or_else(|| Ok(transaction.get_footprint(changed_owners)), Err)),
+                finding,
+            );
         }
         (None, finding)
     }

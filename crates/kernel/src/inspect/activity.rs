@@ -67,6 +67,15 @@ impl ActivityMeter {
         counters.failure_count += u64::from(is_failure);
     }
 
+    /// Counts a failed delivery for a method that the current incarnation lacks, if the previous one has run it.
+    pub fn record_missing_method(&mut self, component: HolderId, kind: &str, method: &str) {
+        if let Some(Counters { methods: [current, previous], .. }) =
+            self.components.get_mut(&component)
+        {
+            current.add_removed_method_call(previous, kind, method);
+        }
+    }
+
     /// Does nothing before the first delivery to `owner`, or once its counts are removed.
     pub fn add_cpu_time(&mut self, owner: HolderId, cpu_ns: u64, now: MonotonicTime) {
         let period = self.get_elapsed_us(now) / PERIOD_US;

@@ -10,6 +10,8 @@ use vatwork_types::{
     method_counts::{CountsByMethod, MethodCounts, MethodSeries},
 };
 
+use crate::delivery::DELIVERY_COST_NS;
+
 /// A component's further methods are not counted.
 const MAX_METHOD_COUNT: usize = 64;
 /// A shard's further methods share one series.
@@ -59,6 +61,8 @@ pub struct MethodSample<'a> {
 pub struct IncarnationMethods {
     manifest: Option<Arc<Manifest>>,
     entries: Vec<(EntryIndex, MethodCounts)>,
+    /// The refused calls of methods that the previous incarnation has run.
+    removed_methods: CountsByMethod,
 }
 
 impl IncarnationMethods {
@@ -72,9 +76,25 @@ impl IncarnationMethods {
         }
     }
 
+    /// Ignores a method that `previous` lacks too, so that a caller cannot add names.
+    pub fn add_removed_method_call(&mut self, previous: &Self, kind: &str, method: &str) {
+        let Some(manifest) = &previous.manifest else { return };
+        if let Some(entry) = EntryIndex::find_method(manifest, kind, method)
+            && previous.entries.iter().any(|(other, _)| *other == entry)
+        {
+            *self.removed_methods.entry(entry.format_name(manifest)).or_default() +=
+                MethodCounts::from_delivery(true, DELIVERY_COST_NS);
+        }
+    }
+
     pub fn list_counts(&self) -> CountsByMethod {
-        let Some(manifest) = &self.manifest else { return CountsByMethod::new() };
-        self.entries.iter().map(|(entry, counts)| (entry.format_name(manifest), *counts)).collect()
+        let mut counts_by_method = self.removed_methods.clone();
+        if let Some(manifest) = &self.manifest {
+            let entries = self.entries.iter();
+            counts_by_method
+                .extend(entries.map(|(entry, counts)| (entry.format_name(manifest), *counts)));
+        }
+        counts_by_method
     }
 }
 

@@ -14,6 +14,7 @@ use vatwork_types::{
 use crate::{
     Kernel,
     identity::HolderId,
+    moves::MoveSignal,
     storage::schema::{HistoryKey, RolloutExitKey},
 };
 
@@ -43,6 +44,19 @@ impl Kernel {
             let exit = RolloutExit { incarnation, module, has_delivery, upgrades };
             self.store.get_slot(RolloutExitKey(component)).get_or_insert(exit);
         }
+    }
+
+    /// Once the exit record of `component` is collected, only its home is asked about it.
+    pub(crate) fn send_rollout_exit_to_home(&mut self, component: ComponentId) {
+        let key = RolloutExitKey(self.get_holder_id(component));
+        if let Some(exit) = self.store.get_slot(key).take() {
+            self.send_move_signal(component.shard, component, MoveSignal::RolloutExit(exit.into()));
+        }
+    }
+
+    pub(crate) fn receive_rollout_exit(&mut self, component: ComponentId, exit: RolloutExit) {
+        let key = RolloutExitKey(self.get_holder_id(component));
+        *self.store.get_slot(key) = Some(exit);
     }
 
     pub(super) fn find_target_state(

@@ -62,6 +62,7 @@ impl Kernel {
     pub(crate) fn remove_last_route(&mut self, component: ComponentId) {
         self.store.remove_route(component);
         if component.shard != self.shard {
+            self.send_rollout_exit_to_home(component);
             self.send_move_signal(component.shard, component, MoveSignal::Collection);
         }
     }

@@ -109,6 +109,8 @@ pub enum MoveSignal {
     Withdrawal,
     /// To a destination: no earlier offer will lead to a `Departure`.
     Cancellation,
+    /// To the home, before `Collection`.
+    RolloutExit(Box<crate::inspect::rollout_targets::RolloutExit>),
 }
 
 /// All of this is volatile. A new leader aborts the moves that it can, and reads the held messages again.
@@ -172,7 +174,12 @@ impl Kernel {
         }
     }
 
-    fn send_move_signal(&mut self, peer: ShardId, component: ComponentId, signal: MoveSignal) {
+    pub(crate) fn send_move_signal(
+        &mut self,
+        peer: ShardId,
+        component: ComponentId,
+        signal: MoveSignal,
+    ) {
         self.send_item(peer, Item::Move(component, Box::new(signal)));
     }
 
@@ -205,6 +212,7 @@ impl Kernel {
             MoveSignal::Handover => self.finish_arrival(component),
             MoveSignal::Exit { is_private } => self.receive_exit(component, is_private),
             MoveSignal::Collection => self.receive_collection(component),
+            MoveSignal::RolloutExit(exit) => self.receive_rollout_exit(component, *exit),
         }
     }
 
@@ -237,7 +245,7 @@ impl Kernel {
                 component.shard == self.shard
                     && self.store.get(ComponentKey(self.get_holder_id(component))).is_none()
             }
-            MoveSignal::Exit { .. } | MoveSignal::Collection => {
+            MoveSignal::Exit { .. } | MoveSignal::Collection | MoveSignal::RolloutExit(_) => {
                 component.shard == self.shard && route.host == peer
             }
         };

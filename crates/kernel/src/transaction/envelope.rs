@@ -51,10 +51,27 @@ impl Transaction {
     /// `None` unless the guest has received a message or a notification.
     pub fn get_method_sample(&self, is_aborted: bool) -> Option<MethodSample<'_>> {
         let is_rejection = |effect: &Effect| matches!(effect, Effect::Resolve(_, Err(_)));
-        let has_failed = is_aborted || self.changes.effects.iter().any(is_rejection);
+        let has_failed =
+            is_aborted || self.changes.effects.iter().any(is_rejection) || self.is_reply_dropped();
         let cpu_ns = DELIVERY_COST_NS + self.guest_cost_ns + self.total_cost_ns;
         let counts = MethodCounts::from_delivery(has_failed, cpu_ns);
         Some(MethodSample { manifest: &self.version.manifest, entry: self.entry?, counts })
+    }
+
+    /// Whether the guest has taken the resolver of its call, and has neither used nor stored it.
+    fn is_reply_dropped(&self) -> bool {
+        let (Reply::Taken(name), changes) = (self.reply, &self.changes) else { return false };
+        let objects = changes.objects.values().flat_map(|object| &object.value.record);
+        let elements = changes.elements.values().flat_map(|elements| elements.values().flatten());
+        let contexts = changes.effects.iter().filter_map(|effect| match effect {
+            Effect::Watch { context, .. } => Some(context),
+            _ => None,
+        });
+        changes.resolvers.get(&name).is_some_and(|held| held.value.is_some())
+            && !objects
+                .chain(elements)
+                .chain(contexts)
+                .any(|record| record.value.slots.contains(&name))
     }
 }
 

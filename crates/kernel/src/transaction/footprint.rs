@@ -2,18 +2,28 @@
 
 use std::collections::BTreeMap;
 
+use vatwork_abi::{LocalName, Record, SchemaOwner};
+
 use super::{Effect, Transaction};
-use crate::storage::encode;
+use crate::{
+    promises::watchers::Trigger,
+    storage::{encode, rows::SchemaIndex},
+};
+
+/// The encoded values of the written records, by the name of their object, collection or watcher, and an element's key.
+type Writes = BTreeMap<(LocalName, Option<Vec<u8>>), Vec<u8>>;
 
 /// Equal if the guests did the same, and were issued the same names.
 #[derive(Default)]
 pub struct Footprint {
     /// The promises that it settles or forwards, its own result included.
     pub results: Vec<Vec<u8>>,
-    /// Its messages, its events and its exit.
+    /// Its messages, watchers, timers, cancellations, events and exit.
     pub messages: Vec<Vec<u8>>,
-    /// The values of the objects and elements that it writes.
-    pub writes: Vec<u8>,
+    /// The objects, elements and contexts of the types that both versions share.
+    pub writes: Writes,
+    /// Those of the other types.
+    pub changed_type_writes: Writes,
 }
 
 impl Transaction {
@@ -21,8 +31,17 @@ impl Transaction {
         self.trace.id
     }
 
-    pub fn get_footprint(&self) -> Footprint {
+    /// The two versions differ in the records of `changed_owners`.
+    pub fn get_footprint(&self, changed_owners: &[SchemaOwner]) -> Footprint {
         let (changes, mut footprint) = (&self.changes, Footprint::default());
+        let mut add_write = |key, schema: Option<SchemaIndex>, record: Option<&Record>| {
+            let owner = schema.map(|schema| &self.version.schemas[schema.0]);
+            let writes = match owner.is_some_and(|owner| changed_owners.contains(owner)) {
+                true => &mut footprint.changed_type_writes,
+                false => &mut footprint.writes,
+            };
+            writes.insert(key, encode(&record.map(|record| &record.value)));
+        };
         for effect in &changes.effects {
             match effect {
                 Effect::Resolve(resolver, outcome) => {
@@ -36,20 +55,31 @@ impl Transaction {
                     &message.method,
                     &message.arguments,
                 ))),
-                _ => {}
+                Effect::Watch { name, handler, context, trigger } => {
+                    footprint.messages.push(match trigger {
+                        Trigger::Promises(promises) => encode(&(handler, Some(promises))),
+                        Trigger::Delay { delay, is_ordered } => {
+                            encode(&(handler, None::<()>, delay, is_ordered))
+                        }
+                    });
+                    add_write((*name, None), Some(*handler), Some(context));
+                }
+                Effect::CancelTimer(name) => footprint.messages.push(encode(name)),
+                // Only a migration replaces a context.
+                Effect::ReplaceContext(..) | Effect::Log(..) => {}
             }
         }
         footprint.messages.extend(changes.events.encode_events());
         footprint.messages.extend(changes.exit_reason.as_ref().map(encode));
-        let objects =
-            changes.objects.iter().map(|(name, object)| ((name, None), &object.value.record));
-        let elements = changes.elements.iter().flat_map(|(name, elements)| {
-            elements.iter().map(move |(key, record)| ((name, Some(key)), record))
-        });
-        let values = objects
-            .chain(elements)
-            .map(|(key, record)| (key, record.as_ref().map(|record| &record.value)));
-        footprint.writes = encode(&BTreeMap::from_iter(values));
+        for (name, object) in &changes.objects {
+            add_write((*name, None), Some(object.value.kind), object.value.record.as_ref());
+        }
+        for (name, elements) in &changes.elements {
+            let schema = changes.collections[name].value.schema;
+            for (key, record) in elements {
+                add_write((*name, Some(key.clone())), schema, record.as_ref());
+            }
+        }
         footprint
     }
 }

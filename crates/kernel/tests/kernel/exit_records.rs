@@ -370,3 +370,22 @@ fn rollout_learns_the_traps_and_the_last_delivery_of_a_collected_target() {
         assert_eq!(client.audit_state().table_row_counts["rollout_exits"], 1);
     }
 }
+
+#[test]
+fn rollout_learns_the_traps_of_a_moved_and_collected_target_from_its_home() {
+    let mut client = create_client();
+    let target = client.spawn_service(2);
+    let targets = vec![(client.identify_owner(target.root), 2)];
+    let key = Some("rollout 1 created 5".into());
+    let upgrade = UpgradeArguments { key, ..create_upgrade(client.service_module, ()) };
+    client.call_method::<UpgradeReport>(target.admin, UPGRADE, upgrade);
+    client.move_component(target.admin, 1).unwrap();
+    client.try_call(target.root, "trap", ()).unwrap_err();
+    terminate_component(&mut client, target);
+    client.run_for(RETENTION * 3);
+    let report =
+        run_query(&mut client, 2, Query::TargetStates { includes_methods: false, targets });
+    let Report::TargetStates(states) = &report else { panic!("report={report:?}") };
+    assert!(matches!(states[..], [Lookup::Found(TargetState { trap_count: 1, .. })]), "{states:?}");
+    assert_eq!(client.audit_state().table_row_counts["rollout_exits"], 1);
+}

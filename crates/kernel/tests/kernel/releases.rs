@@ -130,3 +130,144 @@ fn spawn_with_a_tag_needs_neither_the_control_group_nor_another_shard() {
     let Spawned { root, .. } = from_value(&client.try_spawn(2, tag, ()).unwrap());
     assert_eq!(client.inspect_owner(root).summary.module, module);
 }
+
+/// Runs `methods` in one burst, and returns the findings for a module whose `change_event` precedes the service.
+fn shadow_burst(
+    manifest: Manifest,
+    change_event: fn(&mut Guest, &mut Event) -> GuestResult<()>,
+    methods: &[(&str, u64)],
+) -> Vec<(String, ShadowOutcome)> {
+    let mut client = Client::new(2);
+    let component = client.spawn_service(2);
+    let module = client.engine.register_module(manifest, move |guest, mut event| {
+        change_event(guest, &mut event)?;
+        run_service(guest, event)
+    });
+    let options = UpgradeOptions { dry_run: true, ..UpgradeOptions::default() };
+    let dry_run = UpgradeArguments { options, ..create_upgrade(module, ()) };
+    client.call_method::<UpgradeReport>(component.admin, UPGRADE, dry_run);
+    list_findings(&mut client, component.root, module);
+    for &(method, argument) in methods {
+        match method {
+            "set_timers" => client.try_call(component.root, method, [argument]).unwrap(),
+            _ => client.try_call(component.root, method, argument).unwrap(),
+        };
+    }
+    let findings = list_findings(&mut client, component.root, module).into_iter();
+    let get_name = |method: &str| method.rsplit('.').next().unwrap().to_owned();
+    findings.map(|finding| (get_name(&finding.method), finding.outcome)).collect()
+}
+
+/// Makes `add` store another total than it returns.
+fn store_wrong_total(guest: &mut Guest, event: &mut Event) -> GuestResult<()> {
+    if let Event::Message { method, arguments, .. } = event.clone()
+        && method == "add"
+    {
+        let mut wrong_event = event.clone();
+        let Event::Message { arguments: wrong_arguments, .. } = &mut wrong_event else { panic!() };
+        *wrong_arguments = to_value(100 * from_value::<u64>(&arguments));
+        run_service(guest, wrong_event)?;
+        let Event::Message { method, .. } = event else { panic!() };
+        *method = "echo".into();
+    }
+    Ok(())
+}
+
+#[test]
+fn shadow_run_compares_the_stored_values_of_each_unchanged_type() {
+    let mut added_method = create_service_manifest(1);
+    let method = MethodSpec { name: "added".into(), ..added_method.kinds[0].methods[0].clone() };
+    added_method.kinds[0].methods.push(method);
+    let mut changed_handler = create_service_manifest(1);
+    changed_handler.handlers[0].version += 1;
+    for (manifest, expected) in [
+        (added_method, ShadowOutcome::OtherState),
+        (changed_handler, ShadowOutcome::OtherState),
+        (create_service_manifest(2), ShadowOutcome::UncomparedState),
+    ] {
+        let findings = shadow_burst(manifest, store_wrong_total, &[("add", 3)]);
+        assert_eq!(findings, [("add".to_owned(), expected)]);
+    }
+}
+
+#[test]
+fn shadow_run_compares_timers_and_their_contexts() {
+    let change_delay = |_: &mut Guest, event: &mut Event| {
+        if let Event::Message { arguments, .. } = event {
+            *arguments = to_value([7_000_000]);
+        }
+        Ok(())
+    };
+    let change_context = |guest: &mut Guest, event: &mut Event| {
+        if let Event::Message { arguments, .. } = event {
+            *arguments = to_value([0; 0]);
+            let (handler, context) = ("fired".into(), to_record(1));
+            guest.run_syscall(Syscall::SetTimer { delay_us: 5_000_000, handler, context })?;
+        }
+        Ok(())
+    };
+    let calls = [("set_timers", 5_000_000)];
+    let findings = shadow_burst(create_service_manifest(1), change_delay, &calls);
+    assert_eq!(findings, [("set_timers".to_owned(), ShadowOutcome::OtherMessages)]);
+    let findings = shadow_burst(create_service_manifest(1), change_context, &calls);
+    assert_eq!(findings, [("set_timers".to_owned(), ShadowOutcome::OtherState)]);
+}
+
+#[test]
+fn shadow_run_samples_a_method_that_follows_an_expensive_sample() {
+    let change_event = |guest: &mut Guest, event: &mut Event| match event {
+        Event::Message { method, .. } if method == "echo" => guest.consume_fuel(20_000_000),
+        _ => store_wrong_total(guest, event),
+    };
+    let findings =
+        shadow_burst(create_service_manifest(1), change_event, &[("echo", 1), ("add", 3)]);
+    assert_eq!(findings[0], ("add".to_owned(), ShadowOutcome::OtherState));
+}
+
+#[test]
+fn shadow_run_learns_that_it_is_replaced_or_that_its_module_is_missing() {
+    let mut client = Client::new(2);
+    let (component, module) = (client.spawn_service(2), client.service_module);
+    let id = client.identify_owner(component.root);
+    assert_eq!(list_findings(&mut client, component.root, module), []);
+    let expected = [ShadowFinding::from_unsampled_component(id)];
+    assert_eq!(list_findings(&mut client, component.root, ModuleHash([9; 32])), expected);
+
+    let query = ShardRequest::Inspect(Query::Shadows { run: 2, targets: vec![(id, module)] });
+    let request_id =
+        client.send_request(2, Principal { token: TokenId::ROLLOUT_DRIVER, ..OPERATOR }, query);
+    client.wait_for_response(request_id);
+    assert_eq!(list_findings(&mut client, component.root, module), expected);
+}
+
+#[test]
+fn dropped_resolver_and_removed_method_count_as_failures() {
+    let mut client = Client::new(2);
+    let component = client.spawn_service(2);
+    let mut manifest = create_service_manifest(1);
+    manifest.kinds[0].methods.retain(|method| method.name != "add");
+    let module = client.engine.register_module(manifest, |guest, event| {
+        if matches!(&event, Event::Message { method, .. } if method == "echo") {
+            guest.obtain_name(Syscall::TakeResolver)?;
+        }
+        run_service(guest, event)
+    });
+    client.try_call(component.root, "add", 1).unwrap();
+    let options = UpgradeOptions { allow_removed_methods: true, ..UpgradeOptions::default() };
+    let upgrade = UpgradeArguments { options, ..create_upgrade(module, ()) };
+    client.call_method::<UpgradeReport>(component.admin, UPGRADE, upgrade);
+    // This one stores its resolver.
+    client.submit_command(create_call(component.root, "subscribe", ()));
+    for method in ["add", "echo", "unknown"] {
+        client.try_call(component.root, method, 1).unwrap_err();
+    }
+    let create_query =
+        |component| Query::TargetStates { targets: vec![(component, 2)], includes_methods: true };
+    let Report::TargetStates(lookups) = client.query_owner(component.root, create_query) else {
+        panic!()
+    };
+    let [Lookup::Found(TargetState { methods, .. })] = &lookups[..] else { panic!("{lookups:?}") };
+    let failure_counts = (methods.current_incarnation.iter())
+        .map(|(method, counts)| (method.split_once('.').unwrap().1, counts.failure_count));
+    assert_eq!(Vec::from_iter(failure_counts), [("add", 1), ("echo", 1), ("subscribe", 0)]);
+}

@@ -78,7 +78,11 @@ fn is_halted(scenario: Scenario, random: &mut StdRng) -> bool {
         let mut others = Vec::from_iter(accounts.iter().map(|account| account.0));
         let upgraded = Vec::from_iter(others.drain(CANARIES));
         others.retain(|_| scenario.has_others);
-        let confidence = if check_number < 4 { Confidence::Interim } else { Confidence::Final };
+        let confidence = match check_number {
+            ..4 => Confidence::Interim,
+            4..16 => Confidence::Final,
+            _ => Confidence::Expired,
+        };
         match compare_method("debit", &upgraded, &others, &RolloutPlan::default(), confidence)
             .verdict
         {
@@ -141,6 +145,23 @@ fn bad_version_halts_at_its_first_canaries() {
     ]
     .map(|(name, scenario)| count_halts(name, scenario));
     assert!(counts.iter().all(|count| *count >= TRIAL_COUNT * 9 / 10), "{counts:?}");
+}
+
+#[test]
+fn failure_rate_above_its_limit_extends_the_soak_and_then_halts() {
+    let count_deliveries = |count, failure_count| {
+        let mut counts = MethodCounts::default();
+        (0..count)
+            .for_each(|index| counts += MethodCounts::from_delivery(index < failure_count, 10_000));
+        counts
+    };
+    let judge = |recent, confidence| {
+        let upgraded = [History { earlier: count_deliveries(1000, 100), recent }];
+        compare_method("debit", &upgraded, &[], &RolloutPlan::default(), confidence).verdict
+    };
+    assert_eq!(judge(count_deliveries(8, 4), Confidence::Final), Verdict::Inconclusive);
+    assert_eq!(judge(count_deliveries(32, 13), Confidence::Expired), Verdict::MoreFailures);
+    assert_eq!(judge(count_deliveries(32, 4), Confidence::Final), Verdict::Passed);
 }
 
 #[test]

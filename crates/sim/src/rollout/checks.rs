@@ -70,12 +70,14 @@ impl Observations {
     /// A rollout runs neither past its failure limit, nor past its canaries before the soak has ended.
     fn is_state_valid(&self, rollout: &Rollout) -> bool {
         let Rollout { plan, progress, .. } = rollout;
+        // A stage that runs out of targets soaks with the canaries that it has.
+        let is_exhausted = progress.get_pending_count() == 0 && progress.upgraded_count > 0;
         // Each ended soak permits one more stage, and those that add no component.
         let stage_index = progress.stage_index as usize;
         let are_stages_soaked = stage_index <= self.soak_end_revisions.len()
             || (stage_index > 1
                 && !self.soak_end_revisions.is_empty()
-                && progress.upgraded_count >= plan.stages[1].get_count(0));
+                && (is_exhausted || progress.upgraded_count >= plan.stages[1].get_count(0)));
         let stage_limit = rollout.get_stage_limit();
         match &rollout.state {
             RolloutState::Planning => count_processed_targets(rollout) == 0,
@@ -83,10 +85,11 @@ impl Observations {
                 Some(progress.failed_count.saturating_sub(progress.accepted_failure_count))
                     <= plan.max_failure_count
                     && are_stages_soaked
-                    && stage_limit.is_none_or(|limit| progress.upgraded_count < limit)
+                    && stage_limit
+                        .is_none_or(|limit| progress.upgraded_count < limit && !is_exhausted)
             }
             RolloutState::Soaking => {
-                stage_limit.is_some_and(|limit| progress.upgraded_count >= limit)
+                stage_limit.is_some_and(|limit| progress.upgraded_count >= limit || is_exhausted)
             }
             RolloutState::AwaitingPromotion => {
                 plan.manual_promotion && stage_index < self.soak_end_revisions.len()

@@ -34,7 +34,7 @@ pub const UPGRADE_KEY_PREFIX: &str = "rollout ";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RolloutRequest {
-    /// Creates one rollout for each distinct `key`. While an equal plan is active, returns that rollout.
+    /// Creates one rollout for each distinct `key` of a client. While an equal plan is active, returns that rollout.
     Start {
         key: String,
         plan: RolloutPlan,
@@ -108,7 +108,7 @@ pub enum RolloutCommand {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DriverStep {
-    /// Appends targets. Each has no outcome, or is skipped.
+    /// Appends targets. Each has no outcome, is skipped or has failed. Halts the rollout if too many have failed.
     AddTargets(Vec<TargetStatus>),
     /// Every target of the other shards is stored. The first one ends the planning.
     EndSearch {
@@ -131,6 +131,8 @@ pub enum DriverStep {
         acceptance: Acceptance,
         ends_soak: bool,
     },
+    /// These upgraded targets do not run their module. `Requested` repeats the upgrade, and `Failed` can halt the rollout.
+    RetractUpgrades(Vec<(u32, TargetOutcome)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,7 +174,8 @@ impl TargetStatus {
 #[serde(rename_all = "snake_case")]
 pub enum TargetOutcome {
     Upgraded,
-    /// The kernel refused the upgrade, and the component is unchanged.
+    /// The component does not run the module: the kernel refused the upgrade, another request has replaced its
+    /// result, or the component runs an outdated module of the rollout's tag.
     Failed {
         cause: String,
     },

@@ -6,7 +6,7 @@ use crate::{ComponentId, TraceId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShadowFinding {
-    /// `Kind.method`, or a handler's name.
+    /// `Kind.method`, or a handler's name. Empty for `NotSampled`.
     pub method: String,
     pub outcome: ShadowOutcome,
     pub count: u64,
@@ -16,6 +16,11 @@ pub struct ShadowFinding {
 }
 
 impl ShadowFinding {
+    pub fn from_unsampled_component(component: ComponentId) -> Self {
+        let (method, outcome) = (String::new(), ShadowOutcome::NotSampled);
+        Self { method, outcome, count: 1, component, trace: TraceId(0) }
+    }
+
     pub fn is_same_kind(&self, other: &Self) -> bool {
         (&self.method, self.outcome) == (&other.method, other.outcome)
     }
@@ -43,15 +48,24 @@ pub enum ShadowOutcome {
     NewSuccess,
     OtherError,
     OtherResult,
+    /// Its messages, events, watchers, timers or exit.
     OtherMessages,
-    /// Compared only if the upgrade changes no type.
+    /// A record or a handler's context, of a type that the upgrade does not change.
     OtherState,
     /// It needs over eight slices of fuel, and the old version at most one.
     TooSlow,
+    /// The component's events were not sampled for a part of the run.
+    NotSampled,
+    /// It differs only in stored values whose types the upgrade changes, which cannot be compared.
+    UncomparedState,
     Same,
 }
 
 impl ShadowOutcome {
+    pub fn is_difference(self) -> bool {
+        !matches!(self, Self::NotSampled | Self::UncomparedState | Self::Same)
+    }
+
     pub fn get_description(self) -> &'static str {
         match self {
             Self::NewTrap => "traps, and the old version does not",
@@ -59,9 +73,11 @@ impl ShadowOutcome {
             Self::NewSuccess => "succeeds, and the old version fails",
             Self::OtherError => "returns another error",
             Self::OtherResult => "returns another result",
-            Self::OtherMessages => "sends other messages",
+            Self::OtherMessages => "sends or awaits other messages",
             Self::OtherState => "stores other values",
             Self::TooSlow => "takes over 8 times as long",
+            Self::NotSampled => "was not sampled throughout",
+            Self::UncomparedState => "same, but stores a changed type, which is not compared",
             Self::Same => "same",
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::ModuleHash;
 
-use super::{RolloutPlan, UPGRADE_KEY_PREFIX};
+use super::{RolloutPlan, TargetOutcome, TargetStatus, UPGRADE_KEY_PREFIX};
 use crate::{RolloutId, ShardId, TokenId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -209,6 +209,27 @@ impl Rollout {
         let (_, soaked_stages) = self.plan.get_stages().split_last()?;
         let stage = soaked_stages.get(self.progress.stage_index as usize)?;
         Some(stage.get_count(self.progress.target_count))
+    }
+
+    /// Whether the current stage has all of its canaries: as many as its limit, or all that can be upgraded.
+    pub fn is_stage_complete(&self) -> bool {
+        let upgraded_count = self.progress.upgraded_count;
+        let is_exhausted = upgraded_count > 0 && self.is_processed();
+        self.get_stage_limit().is_some_and(|limit| upgraded_count >= limit || is_exhausted)
+    }
+
+    /// Whether every shard is searched, and every target has its result.
+    pub fn is_processed(&self) -> bool {
+        self.progress.get_pending_count() == 0 && self.unsearched_shards.is_empty()
+    }
+
+    /// Whether any of `targets`, which are this rollout's, may be upgraded. A driver can die before it records that.
+    pub fn may_have_upgrades(&self, targets: impl IntoIterator<Item = TargetStatus>) -> bool {
+        let may_be_upgraded = |status: TargetStatus| match status.outcome {
+            None => self.progress.has_unrecorded_requests,
+            Some(outcome) => outcome == TargetOutcome::Requested,
+        };
+        self.progress.upgraded_count > 0 || targets.into_iter().any(may_be_upgraded)
     }
 
     /// The most targets that the next batch can have, while the rollout is running.

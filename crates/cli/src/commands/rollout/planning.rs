@@ -206,13 +206,20 @@ async fn run_preview(
         *failure_count <= limit,
         "the rollout would fail: failure_count={failure_count} exceeds limit={limit}"
     );
-    let differences =
-        shadow_findings.iter().filter(|finding| finding.outcome != ShadowOutcome::Same);
+    let differences = shadow_findings.iter().filter(|finding| finding.outcome.is_difference());
     let difference_count: u64 = differences.map(|finding| finding.count).sum();
     ensure!(
         difference_count == 0,
         "the new version differs in sample_count={difference_count} deliveries"
     );
+    let mut findings = shadow_findings.iter();
+    if let Some(finding) = findings.find(|finding| finding.outcome == ShadowOutcome::NotSampled) {
+        bail!(
+            "component_count={} were not sampled throughout, because another --shadow replaced this \
+             one or their shard was unavailable; repeat the command",
+            finding.count
+        );
+    }
     ensure!(
         !options.shadow || !shadow_findings.is_empty(),
         "no delivery was sampled; try a longer --soak"

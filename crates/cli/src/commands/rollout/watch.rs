@@ -26,6 +26,9 @@ pub async fn watch_rollout(
         return output.print_summary(&(), format_args!("Nothing to upgrade: {}", plan.description));
     }
     connection.apply_timeout(report::print_status(operator, &rollout, output)).await?;
+    let is_halted_without_upgrades = matches!(state, RolloutState::Halted { .. })
+        && !rollout
+            .may_have_upgrades(connection.apply_timeout(operator.list_rollout_targets(id)).await?);
     match (state, halt_reason, rollout.rollback) {
         (RolloutState::Completed, ..) => {
             let count = progress.failed_count;
@@ -39,7 +42,7 @@ pub async fn watch_rollout(
             eprintln!("Continue with `vatwork rollout promote {id}`");
             Ok(())
         }
-        (RolloutState::Halted { .. }, Some(reason), _) if progress.upgraded_count == 0 => {
+        (RolloutState::Halted { .. }, Some(reason), _) if is_halted_without_upgrades => {
             bail!("rollout={id} is halted, and has upgraded nothing: {reason}")
         }
         (RolloutState::Halted { reason }, ..) => bail!(
@@ -62,6 +65,7 @@ pub async fn watch_rollout(
             )
         }
         (RolloutState::Aborted, Some(reason), _) if progress.target_count == 0 => bail!("{reason}"),
+        (RolloutState::Aborted, Some(reason), _) => bail!("rollout={id} is aborted: {reason}"),
         (RolloutState::Interrupted, ..) => {
             bail!("rollout={id} is interrupted; continue with `vatwork rollout resume {id}`")
         }

@@ -21,6 +21,12 @@ impl Controller {
         context: RequestContext,
         request: RolloutRequest,
     ) -> Result<RolloutResponse, RequestError> {
+        // An unfinished restore has some rollouts without their targets. A list reads only complete rows.
+        if !matches!(request, RolloutRequest::List { .. })
+            && let Some(message) = self.describe_restore()
+        {
+            return Err(RequestError::Conflict { message });
+        }
         let rollout = match request {
             RolloutRequest::Get { rollout } => self.get_rollout(rollout)?,
             RolloutRequest::List { after } => return Ok(self.list_rollouts(context, after)),
@@ -90,17 +96,28 @@ impl Controller {
         }
     }
 
+    /// For the forced recovery of a shard, which can undo upgrades.
+    pub(super) fn interrupt_active_rollouts(&mut self) {
+        for id in self.map.active_rollouts.clone() {
+            self.get_rollout(id).into_iter().for_each(|rollout| self.deactivate_rollout(rollout));
+        }
+    }
+
+    fn deactivate_rollout(&mut self, mut rollout: Rollout) {
+        rollout.deactivate();
+        rollout.revision += 1;
+        self.put_rollout(&rollout);
+    }
+
     /// The driver has an operator's authority, so it must stop when the token that it acts for ends.
     pub(super) fn interrupt_unauthorized_rollouts(&mut self, now: Now) {
         for id in self.map.active_rollouts.clone() {
-            if let Ok(mut rollout) = self.get_rollout(id)
+            if let Ok(rollout) = self.get_rollout(id)
                 && let Some(token) =
                     rollout.starter.filter(|&token| !self.map.is_valid_token(token))
             {
                 self.append_token_record(now, token, format!("interrupt rollout={id}"));
-                rollout.deactivate();
-                rollout.revision += 1;
-                self.put_rollout(&rollout);
+                self.deactivate_rollout(rollout);
             }
         }
     }

@@ -29,21 +29,22 @@ impl Controller {
         &mut self,
         context: RequestContext,
         key: &str,
-        plan: RolloutPlan,
+        sent_plan: RolloutPlan,
     ) -> Result<Rollout, RequestError> {
         check_length("key", key, MAX_IDENTIFIER_BYTES)?;
-        let plan = self.complete_plan(context, plan)?;
-        if let Some(id) = Table::RolloutKeys.get_row(&self.state, key.as_bytes()) {
-            let rollout = self.get_rollout(id)?;
-            // `from` and `description` depend on the module that the tag has at present.
-            let RolloutPlan { from, description, .. } = rollout.plan.clone();
-            if rollout.plan != (RolloutPlan { from, description, ..plan }) {
+        let client_key = [&context.principal.client.0.to_be_bytes(), key.as_bytes()].concat();
+        if let Some((id, is_same_plan)) =
+            self.find_keyed_rollout(context, key, &client_key, &sent_plan)?
+        {
+            if !is_same_plan {
                 let message =
                     format!("key={key:?} has started rollout={id}, which has another plan");
                 return Err(RequestError::Conflict { message });
             }
-            return Ok(rollout);
+            let rollout = self.get_rollout(id)?;
+            return self.check_plan_scope(context, &rollout.plan).map(|()| rollout);
         }
+        let plan = self.complete_plan(context, sent_plan.clone())?;
         let rollout = match self.find_active_rollout(&plan)? {
             Some(rollout) => rollout,
             None => {
@@ -59,8 +60,66 @@ impl Controller {
             }
         };
         self.put_rollout(&rollout);
-        Table::RolloutKeys.put_row(&mut self.state, key.as_bytes(), &rollout.id);
+        Table::ClientRolloutKeys.put_row(&mut self.state, &client_key, &(rollout.id, sent_plan));
         Ok(rollout)
+    }
+
+    /// The rollout that `key` has started, and whether that request had `sent_plan` too.
+    fn find_keyed_rollout(
+        &self,
+        context: RequestContext,
+        key: &str,
+        client_key: &[u8],
+        sent_plan: &RolloutPlan,
+    ) -> Result<Option<(RolloutId, bool)>, RequestError> {
+        let row = Table::ClientRolloutKeys.get_row::<(_, RolloutPlan)>(&self.state, client_key);
+        if let Some((id, plan)) = row {
+            return Ok(Some((id, plan == *sent_plan)));
+        }
+        let Some(id) = Table::RolloutKeys.get_row(&self.state, key.as_bytes()) else {
+            return Ok(None);
+        };
+        // Version 4 has stored only the completed plan, whose `description` and inherited `from` depend on the tag.
+        let stored_plan = self.get_rollout(id)?.plan;
+        let mut plan = self.complete_plan(context, sent_plan.clone())?;
+        plan.description.clone_from(&stored_plan.description);
+        if sent_plan.from.is_empty() && !plan.from.is_empty() {
+            plan.from.clone_from(&stored_plan.from);
+        }
+        Ok(Some((id, plan == stored_plan)))
+    }
+
+    /// While a rollout is not active, others can start and complete.
+    pub(super) fn check_resumption(&self, rollout: &Rollout) -> Result<(), RequestError> {
+        let Rollout { id, plan, .. } = rollout;
+        let tagged_module = plan.tag.as_ref().and_then(|tag| self.map.module_tags.get(tag));
+        let message = if let Some(other) = self.find_active_rollout(plan)? {
+            format!("rollout={} is active with the same plan; wait for it, or abort it", other.id)
+        } else if let Some(later) = self.find_later_tag_move(rollout)
+            && tagged_module != plan.module.as_ref()
+        {
+            format!(
+                "rollout={later} has moved the tag of rollout={id} since; end the latter with `vatwork rollout \
+                 abort {id}`"
+            )
+        } else {
+            return Ok(());
+        };
+        Err(RequestError::Conflict { message })
+    }
+
+    /// A later release that has moved the tag of `rollout`, and is not rolled back. Only that one may change the tag.
+    fn find_later_tag_move(&self, rollout: &Rollout) -> Option<RolloutId> {
+        let tag = rollout.plan.tag.as_ref()?;
+        let mut later_rollouts =
+            self.iter_recent_rollouts().take_while(|other| other.id > rollout.id);
+        let later = later_rollouts.find(|Rollout { plan, tag_move, rollback, .. }| {
+            plan.tag.as_ref() == Some(tag)
+                && !plan.is_rollback()
+                && tag_move.is_some_and(|tag_move| tag_move.module != tag_move.previous_module)
+                && rollback.is_none()
+        });
+        later.map(|later| later.id)
     }
 
     /// A second rollout of the same change would double the size of each stage.
@@ -96,9 +155,14 @@ impl Controller {
         self.append_audit_record(context, action);
         let mut rollout = Rollout::new(id, context.now.unix_us, plan);
         rollout.starter = Some(context.principal.token);
+        self.require_search(&mut rollout);
+        rollout
+    }
+
+    /// `rollout` cannot complete before every shard has been searched again.
+    pub(super) fn require_search(&self, rollout: &mut Rollout) {
         rollout.unsearched_shards.extend(self.map.shards.keys());
         rollout.unsearched_shards.remove(&ShardId::CONTROL);
-        rollout
     }
 
     /// Aborts `source` and moves its tag back. The caller stores both rollouts.
@@ -116,6 +180,7 @@ impl Controller {
         if let (Some(tag), Some(TagMove { previous_module, module })) =
             (&source.plan.tag, source.tag_move)
             && self.map.module_tags.get(tag) == Some(&module)
+            && self.find_later_tag_move(source).is_none()
         {
             self.store_module_tag(context, tag, Some(previous_module));
             rollback.tag_move = Some(TagMove { previous_module: module, module: previous_module });

@@ -28,10 +28,12 @@ impl Controller {
                 "promote"
             }
             (Interrupted, RolloutCommand::Resume { .. }) => {
+                self.check_resumption(rollout)?;
                 set_state(rollout, get_active_state(rollout));
                 "resume"
             }
             (Halted { .. }, RolloutCommand::Resume { force: true }) => {
+                self.check_resumption(rollout)?;
                 set_state(rollout, Resuming);
                 "resume"
             }
@@ -56,21 +58,28 @@ impl Controller {
         step: DriverStep,
     ) -> Result<(), RequestError> {
         let id = rollout.id;
-        let is_finished =
-            rollout.progress.get_pending_count() == 0 && rollout.unsearched_shards.is_empty();
         match (&rollout.state, step) {
             (_, DriverStep::RecordOutcomes(outcomes)) => {
-                let cause = outcomes.iter().find_map(|(_, outcome)| match outcome {
-                    TargetOutcome::Failed { cause } => Some(cause.clone()),
-                    _ => None,
-                });
+                let cause = find_failure_cause(outcomes.iter().map(|(_, outcome)| outcome));
                 self.record_outcomes(rollout, outcomes)?;
                 if matches!(rollout.state, Running | Soaking | AwaitingPromotion | Interrupted) {
                     self.apply_failure_limit(context, rollout, &cause.unwrap_or_default());
                 }
             }
             (Planning | Running, DriverStep::AddTargets(targets)) => {
-                self.add_targets(rollout, targets)?
+                let cause = find_failure_cause(targets.iter().flat_map(|status| &status.outcome));
+                self.add_targets(rollout, targets)?;
+                if let Some(cause) = cause {
+                    self.apply_failure_limit(context, rollout, &cause);
+                }
+            }
+            (Running | Soaking | AwaitingPromotion, DriverStep::RetractUpgrades(outcomes)) => {
+                let cause = find_failure_cause(outcomes.iter().map(|(_, outcome)| outcome));
+                self.retract_upgrades(rollout, outcomes)?;
+                if !rollout.is_stage_complete() {
+                    set_state(rollout, Running);
+                }
+                self.apply_failure_limit(context, rollout, &cause.unwrap_or_default());
             }
             (Planning | Running, DriverStep::EndSearch { unsearched_shards }) => {
                 rollout.unsearched_shards.retain(|shard| unsearched_shards.contains(shard));
@@ -86,7 +95,7 @@ impl Controller {
                 end_soak(rollout);
             }
             (Running, DriverStep::MoveTag) => self.move_tag(context, rollout),
-            (Running, DriverStep::Complete) if is_finished => {
+            (Running, DriverStep::Complete) if rollout.is_processed() => {
                 self.append_audit_record(context, format!("complete rollout={id}"));
                 set_state(rollout, Completed);
             }
@@ -106,7 +115,7 @@ impl Controller {
         }
         if matches!(rollout.state, Halted { .. })
             && rollout.plan.rollback_on_halt
-            && rollout.progress.upgraded_count > 0
+            && rollout.may_have_upgrades(self.iter_targets(rollout, 0))
         {
             // Returning to the previous module removes the methods that the new one has added.
             let mut plan = RolloutPlan { allow_removed_methods: true, ..RolloutPlan::default() };
@@ -148,8 +157,17 @@ impl Controller {
             let previous_module = previous_module.unwrap_or(module);
             rollout.tag_move = Some(TagMove { previous_module, module });
             rollout.revision += 1;
+            // Components have been spawned with the old module until now.
+            self.require_search(rollout);
         }
     }
+}
+
+fn find_failure_cause<'a>(mut outcomes: impl Iterator<Item = &'a TargetOutcome>) -> Option<String> {
+    outcomes.find_map(|outcome| match outcome {
+        TargetOutcome::Failed { cause } => Some(cause.clone()),
+        _ => None,
+    })
 }
 
 fn describe_state_conflict(Rollout { id, state, .. }: &Rollout) -> RequestError {
@@ -159,10 +177,7 @@ fn describe_state_conflict(Rollout { id, state, .. }: &Rollout) -> RequestError 
 
 /// The state of a planned rollout that has neither halted nor ended.
 fn get_active_state(rollout: &Rollout) -> RolloutState {
-    match rollout.get_stage_limit() {
-        Some(limit) if rollout.progress.upgraded_count >= limit => Soaking,
-        _ => Running,
-    }
+    if rollout.is_stage_complete() { Soaking } else { Running }
 }
 
 fn end_soak(rollout: &mut Rollout) {

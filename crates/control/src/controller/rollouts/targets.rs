@@ -16,9 +16,16 @@ use crate::{
 
 impl Controller {
     pub(super) fn list_targets(&self, rollout: &Rollout, first_index: u32) -> RolloutResponse {
-        let indexes = first_index..rollout.progress.target_count;
-        let targets = indexes.map(|index| self.get_target(rollout.id, index));
+        let targets = self.iter_targets(rollout, first_index);
         RolloutResponse::Targets(targets.take(MAX_BATCH_SIZE as usize).collect())
+    }
+
+    pub(super) fn iter_targets(
+        &self,
+        rollout: &Rollout,
+        first_index: u32,
+    ) -> impl Iterator<Item = TargetStatus> {
+        (first_index..rollout.progress.target_count).map(|index| self.get_target(rollout.id, index))
     }
 
     pub(super) fn add_targets(
@@ -53,20 +60,28 @@ impl Controller {
         rollout: &mut Rollout,
         outcomes: Vec<(u32, TargetOutcome)>,
     ) -> Result<(), RequestError> {
-        check_batch_size(outcomes.len(), MAX_BATCH_SIZE)?;
-        let target_count = rollout.progress.target_count;
-        for (index, outcome) in &outcomes {
-            check_cause(outcome)?;
-            if *index >= target_count {
-                let message = format!("index={index} is not below target_count={target_count}");
-                return Err(RequestError::Invalid { message });
-            }
-        }
+        check_outcomes(rollout, &outcomes)?;
         for (index, outcome) in outcomes {
             self.record_outcome(rollout, index, outcome);
         }
         rollout.progress.target_revision += 1;
         Ok(())
+    }
+
+    pub(super) fn retract_upgrades(
+        &mut self,
+        rollout: &mut Rollout,
+        outcomes: Vec<(u32, TargetOutcome)>,
+    ) -> Result<(), RequestError> {
+        check_outcomes(rollout, &outcomes)?;
+        for (index, _) in &outcomes {
+            let status = self.get_target(rollout.id, *index);
+            if status.outcome == Some(TargetOutcome::Upgraded) {
+                rollout.progress.upgraded_count -= 1;
+                self.put_target(rollout.id, *index, &TargetStatus { outcome: None, ..status });
+            }
+        }
+        self.record_outcomes(rollout, outcomes)
     }
 
     /// The first result stands, unless it is a failure and another driver's attempt succeeded.
@@ -104,6 +119,22 @@ impl Controller {
 
 fn encode_target_key(rollout: RolloutId, index: u32) -> Vec<u8> {
     [&rollout.0.to_be_bytes()[..], &index.to_be_bytes()].concat()
+}
+
+fn check_outcomes(
+    rollout: &Rollout,
+    outcomes: &[(u32, TargetOutcome)],
+) -> Result<(), RequestError> {
+    check_batch_size(outcomes.len(), MAX_BATCH_SIZE)?;
+    let target_count = rollout.progress.target_count;
+    for (index, outcome) in outcomes {
+        check_cause(outcome)?;
+        if *index >= target_count {
+            let message = format!("index={index} is not below target_count={target_count}");
+            return Err(RequestError::Invalid { message });
+        }
+    }
+    Ok(())
 }
 
 fn check_cause(outcome: &TargetOutcome) -> Result<(), RequestError> {
