@@ -1,8 +1,4 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: The closure of `Map::update` writes the same entry through a second handle
-# effect: That write is lost without an error.
-# avoid: Do not nest accesses of one entry.
+# test: pass
 """A delivery's writes commit together, and a collection's operations take effect directly.
 
 A transfer updates two nested maps, one inside the other's closure. Both handles designate one map if the source is the

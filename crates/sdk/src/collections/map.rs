@@ -1,6 +1,7 @@
 //! The ordered map, on which the other collections are built.
 
 use std::{
+    cell::RefCell,
     marker::PhantomData,
     ops::{Bound, RangeBounds},
 };
@@ -25,6 +26,11 @@ use crate::{
 
 /// Pages grow to this many entries, so that reading only the first entry stays cheap.
 const MAX_PAGE_SIZE: u32 = 64;
+
+thread_local! {
+    /// The collection and key of each running `update`, which will overwrite any other write to that entry.
+    static UPDATED_ENTRIES: RefCell<Vec<(LocalName, Vec<u8>)>> = const { RefCell::new(Vec::new()) };
+}
 
 /// An ordered map whose entries are read and written one at a time.
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,11 +69,15 @@ impl<K: Key, V: Data, const IS_TRANSIENT: bool> Map<K, V, IS_TRANSIENT> {
     }
 
     /// Runs `updater` on the value and stores the changes. Returns `None` if `key` is absent.
+    ///
+    /// Panics if `updater` changes or removes that entry through another handle of this map.
     pub fn update<R>(&mut self, key: &K, updater: impl FnOnce(&mut V) -> R) -> Option<R> {
         let key = encode_key(key).bytes;
         let old_record = self.get_record(&key)?;
         let mut stored = Stored::from_record(&old_record);
+        UPDATED_ENTRIES.with_borrow_mut(|entries| entries.push((self.name.0, key)));
         let result = updater(&mut stored.value);
+        let (_, key) = UPDATED_ENTRIES.with_borrow_mut(Vec::pop).expect("updates are nested");
         let new_record = stored.to_record();
         if new_record != old_record {
             self.put_record(key, new_record);
@@ -137,6 +147,7 @@ impl<K: Key, V: Data, const IS_TRANSIENT: bool> Map<K, V, IS_TRANSIENT> {
     }
 
     fn remove_value(&mut self, key: ByteBuf) -> Option<V> {
+        self.assert_writable(&key);
         let record = request_record(Syscall::RemoveEntry { collection: self.name.0, key })?;
         Some(Stored::from_record(&record).value)
     }
@@ -147,7 +158,16 @@ impl<K: Key, V: Data, const IS_TRANSIENT: bool> Map<K, V, IS_TRANSIENT> {
 
     /// Returns whether `key` was present.
     fn put_record(&self, key: Vec<u8>, record: Record) -> bool {
+        self.assert_writable(&key);
         request_flag(Syscall::PutEntry { collection: self.name.0, key: key.into(), record })
+    }
+
+    fn assert_writable(&self, key: &[u8]) {
+        let is_entry = |entry: &(LocalName, Vec<u8>)| entry.0 == self.name.0 && entry.1 == key;
+        assert!(
+            !UPDATED_ENTRIES.with_borrow(|entries| entries.iter().any(is_entry)),
+            "an entry of a map is written through a second handle while `update` borrows it"
+        );
     }
 }
 
