@@ -30,9 +30,11 @@ run_all() {
 
 # Runs the audit's groups that have no known violation. The arguments are further flags.
 run_audit() {
-  local flags=() release
+  local flags=() release exit_code=0
   for release in 0.2 0.3; do
     [ ! -x "$target_directory/vatwork-$release" ] || flags+=(--previous-binary "$target_directory/vatwork-$release")
   done
-  .ci/stage audit scripts/audit "${flags[@]}" "$@" planted safety clients
+  .ci/stage audit scripts/audit "${flags[@]}" "$@" planted safety clients || exit_code=1
+  .ci/stage audit-switch scripts/audit --previous-binary "$target_directory/vatwork-0.4" "$@" switch || exit_code=1
+  return "$exit_code"
 }
