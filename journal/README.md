@@ -385,6 +385,7 @@ open bugs.
 - [A moved contract's proof overtook the result that it relayed](bugs/moved-contract-skips-exit-flush.md)
 - [A stored key ran again after its component's host was replaced](bugs/moved-keys-lost-with-host.md)
 - [One map of maps blocked `migrate`](bugs/nested-map-blocks-migrate.md)
+- [`Map::update` lost a write through a second handle](bugs/nested-map-update.md)
 - [A new leader repeated a poll until its clock caught up](bugs/new-leader-repeats-polls.md)
 - [A map whose only key is `None` traps after a rollback](bugs/none-key-after-rollback.md)
 - [A map with the key `None` makes an equal repeat a conflict](bugs/none-key-conflict.md)
