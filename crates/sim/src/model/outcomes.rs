@@ -37,7 +37,7 @@ fn split_outcome<N>(outcome: Outcome<N>) -> (Outcome<()>, Vec<N>) {
 
 fn is_cycle_rejection(outcome: &Outcome) -> bool {
     let Err(Rejection { reason: Reason::Failed { error }, .. }) = outcome else { return false };
-    decode_value::<String>(error).is_ok_and(|text| text.ends_with("in a cycle"))
+    decode_value::<String>(error).is_ok_and(|text| text.ends_with("wait for each other in a cycle"))
 }
 
 impl Model {
