@@ -38,3 +38,8 @@ A message to a promise can reach any shard, so it is refused while the client ex
 - While keys expire, a shard sends one query to each other shard every 5 minutes, and one more for each 256 waiting claims there. It keeps 16 bytes for each in memory. This was not measured.
 - While any shard is unavailable, no shard removes keys, and they count toward their clients' quotas. Each due row is rewritten at doubling intervals, up to an hour.
 - A request to a promise or another shard that is over 50 minutes old is always refused. 0.4 refused it after an hour, and only in a shard that had removed a key since.
+
+## A lead, by reading only
+
+A sessionless call that is pending in a former host renews its row every 30 minutes of that shard's service time, and not at its outcome. If that shard is unavailable for hours first, the row can expire
+less than 24 hours after the outcome. A repeat in the new host would then run, though only over 25 hours after the call reached its target. A renewal at the outcome should close that. It was neither reproduced nor built.
