@@ -27,6 +27,7 @@ open bugs.
 - [No call runs after an unread refusal](design/chains-of-calls.md)
 - [The change feed of a continuous backup](design/change-feed.md)
 - [The changes of 0.3, and what each cost](design/changes-of-0.3.md)
+- [CI on eight cores](design/ci-on-eight-cores.md)
 - [Coalescing a client's frames](design/client-coalescing.md)
 - [How the client resends and cleans up](design/client-resending.md)
 - [Review of the code's structure](design/code-structure.md)
