@@ -222,6 +222,7 @@ open bugs.
 - [`vatwork call` hid its effect if its output failed](bugs/call-output-failure.md)
 - [Calls hung far above a client's quota](bugs/calls-hang-far-above-quota.md)
 - [An upgrade changed the meaning of messages and awaited results](bugs/changed-messages.md)
+- [Tests that the fixes of 0.5 changed](bugs/changed-tests-of-0.5.md)
 - [Review of changed tests](bugs/changed-tests-review.md)
 - [A backlog of large messages reads as stalled](bugs/chunked-backlog.md)
 - [Automatic cleanup broke a session with a key](bugs/cleanup-of-shared-sessions.md)

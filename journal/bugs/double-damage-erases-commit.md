@@ -11,6 +11,6 @@ one damaged sector would cost a sole replica an intact log. The first start of a
 
 **What remains.** A file that is deleted, or replaced by an older valid one, together with the log's end, is the disk of an earlier time. A sole replica cannot detect that.
 
-**Test.** `invalid_position_file_is_damage_exactly_if_the_end_of_the_log_is_erased`, which failed without the fix. It replaces `corrupt_or_truncated_position_file_is_ignored`, and includes its cases.
+**Test.** `invalid_position_file_is_damage_exactly_if_the_end_of_the_log_is_erased`, which was not run without the fix. It replaces `corrupt_or_truncated_position_file_is_ignored`, and includes its cases.
 
 **Cost.** A damaged position file after a power loss, which can take the unsynced marker, makes the node repair its log.
