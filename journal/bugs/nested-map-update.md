@@ -11,6 +11,9 @@ Objects have a borrow check for this reason.
 **Fix.** The SDK records the collection and key of each running `update`, and a write to such an entry panics, which rolls the delivery back. Every write of every collection passes through the two checked functions.
 A read stays allowed, because programs may do it today, and it returns the stored value. Merging the two writes is not possible: the outer closure holds `&mut V`.
 
-**Test.** `applications/nested_map_update_loses_write`, which failed without the fix.
+**A regression of the first version.** A read stores a record that it has had to migrate, so after an upgrade even a read in the closure panicked. A second model, acting as tester, found that.
+Such a read now leaves the write to the running `update`.
+
+**Tests.** `applications/nested_map_update_loses_write` and `admitted/read_in_map_update_traps_after_upgrade`. Each failed without its fix.
 
 **Cost.** Each write of an entry searches a list that is normally empty. Not measured. Modules get the check when they are rebuilt.

@@ -140,7 +140,8 @@ impl<K: Key, V: Data, const IS_TRANSIENT: bool> Map<K, V, IS_TRANSIENT> {
 
     fn load_value(&self, key: &[u8], record: &Record) -> V {
         let (value, replacement) = Stored::load(record);
-        if let Some(replacement) = replacement {
+        // A running `update` of this entry stores its own conversion.
+        if let Some(replacement) = replacement.filter(|_| !self.is_being_updated(key)) {
             self.put_record(key.to_vec(), replacement);
         }
         value
@@ -162,10 +163,14 @@ impl<K: Key, V: Data, const IS_TRANSIENT: bool> Map<K, V, IS_TRANSIENT> {
         request_flag(Syscall::PutEntry { collection: self.name.0, key: key.into(), record })
     }
 
-    fn assert_writable(&self, key: &[u8]) {
+    fn is_being_updated(&self, key: &[u8]) -> bool {
         let is_entry = |entry: &(LocalName, Vec<u8>)| entry.0 == self.name.0 && entry.1 == key;
+        UPDATED_ENTRIES.with_borrow(|entries| entries.iter().any(is_entry))
+    }
+
+    fn assert_writable(&self, key: &[u8]) {
         assert!(
-            !UPDATED_ENTRIES.with_borrow(|entries| entries.iter().any(is_entry)),
+            !self.is_being_updated(key),
             "an entry of a map is written through a second handle while `update` borrows it"
         );
     }
