@@ -107,7 +107,7 @@ paths:
                       type: object
                       required: [id, component, incarnation, module, trace, unix_time_us, schema_version]
                       properties:
-                        id: { type: string, description: Unique and never reused. }
+                        id: { type: string, description: Unique and never reused. A delivery that a restore repeats gives its events new IDs; see only_backed_up. }
                         component: { type: string }
                         incarnation: { type: integer, format: int64 }
                         module: { type: string }
