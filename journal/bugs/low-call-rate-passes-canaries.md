@@ -9,7 +9,8 @@
 **Fix.** **Only in part.** A failure rate above its limit is inconclusive, whatever the sample, and extends the soak. At the end of the extension, the score that used to extend it (2.5) halts the rollout.
 
 Passing only when an upper confidence bound is within the limit was not built: without failures in the baseline, the limit of 1% takes about 250 deliveries of each method to the canaries, so every
-rarely called method would halt every release. A handful of deliveries can therefore still pass by chance.
+rarely called method would halt every release. A handful of deliveries can therefore still pass by chance. The expected failure `operations/low_call_rate_passes_canaries` now sends
+two calls that succeed, instead of random ones, so that its result does not depend on luck.
 
 **Test.** `failure_rate_above_its_limit_extends_the_soak_and_then_halts`, which was not run without the fix. Of the nine simulated good versions, "little traffic" and "empty accounts without earlier figures" now halt in 2 of 200 rollouts, instead of 0.
 

@@ -27,6 +27,7 @@ An aborted move holds its space for up to 20 s. The first message after a shorta
 
 **Limits of the fix.**
 
-- The quota in another shard applies to each session, and not to the sum of a client's. Many sessions can take that shard to half of its reserve, but no further.
+- The quota in another shard applies to each session, and not to the sum of a client's. Many sessions can take that shard to half of its reserve, but no further. Five did in `limits/many_sessions_stop_other_shard`, and another client's call was refused.
 - A new leader of the destination forgets the accepted images, so a move that it accepts while another still arrives is checked only against the measured space.
-- Two shards that share a node accept their moves independently.
+- Two shards that share a node accept their moves independently. In `limits/concurrent_moves_fill_node`, three moves of 64 MiB were accepted with 96 MiB available. Three of 120 MiB stopped the node.
+- A node whose disk is full cannot open its store, so no `terminate` can free space (`limits/full_node_cannot_free_space`).

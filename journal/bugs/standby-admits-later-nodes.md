@@ -17,7 +17,7 @@ and two standbys apart. Clusters whose certificates have neither name keep worki
 | Name constraints in `ca.pem` | They cannot exclude a range, and permitting `vatwork` permits every node. |
 | Only the distant IDs, checked by peers | An operator with another authority can have chosen any IDs. |
 
-**What remains.** A successor that 0.4 has created has no such names, until it is created again; replacing its authority has the same effect. Two standbys of one directory have the same IDs.
+**What remains.** A successor that 0.4 has created has no such names, until it is created again; replacing its authority has the same effect. The script's `--release-0.4` is an expected failure. Two standbys of one directory have the same IDs.
 Clients trust every certificate of the shared authority that their `ca.pem` does not exclude.
 
 **Test.** `backup/standby_admits_later_nodes`, `predecessor_and_its_successors_refuse_each_other` and `successors_share_no_node_id_with_the_later_nodes_of_their_predecessors`.

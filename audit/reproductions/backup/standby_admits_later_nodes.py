@@ -1,16 +1,29 @@
 # test: pass
+# test: fail requires=release-0.4 --release-0.4
+# known issue: Security
+# trigger: Release 0.4 ran `cluster init --successor-of`, and the original cluster then added nodes
+# effect: Such a node's key [joins the successor](journal/bugs/standby-admits-later-nodes.md), and gets an operator token.
+# avoid: Create an unused standby again, or [replace the authority](docs/deployment.md#certificates).
 """A successor that was prepared in advance admits the keys of nodes that the original cluster got afterwards.
 
 The original has nodes 1 to 3, and the standby gets 4 to 6. The original then adds its own 4 to 7, and is lost.
 After the restore, its node 7 starts with the standby's `cluster.toml`, which holds no secret.
-`--control` prepares the successor after the additions.
+`--control` prepares the successor after the additions. With `--release-0.4`, that release prepares it.
 """
 
+import os
 import shutil
+import sys
+from pathlib import Path
 
-from harness import COMPONENTS, IS_CONTROL, Cluster, log_event, run_reproduction, support, wait_until
+sys.path.insert(0, str(Path(os.environ["VATWORK_CHECKOUT"]) / "audit/reproductions/operator"))
+from support import BINARY, IS_CONTROL, Cluster, run_reproduction, wait_until
 
-PORTS = ("--client-port", support.CLIENT_PORT, "--peer-port", support.PEER_PORT)
+from audit.cluster import CLIENT_PORT, PEER_PORT
+from audit.verdict import log_event
+
+COMPONENTS = Path(os.environ["VATWORK_COMPONENTS"])
+PORTS = ("--client-port", CLIENT_PORT, "--peer-port", PEER_PORT)
 OLD_NODE = 7
 
 
@@ -20,9 +33,12 @@ def check_successor():
     standby_hosts = [f"{cluster.subnet}.{index}" for index in (101, 102, 103)]
 
     def prepare_standby():
+        if "--release-0.4" in sys.argv:
+            cluster.binary = os.environ["VATWORK_0_4_BINARY"]
         cluster.query_json(
             "cluster", "init", "--successor-of", original, "--output-dir", standby, *PORTS, *standby_hosts
         )
+        cluster.binary = BINARY
 
     cluster.query_json("deploy", "counter", COMPONENTS / "counter_v1.wasm")
     if not IS_CONTROL:
