@@ -312,9 +312,8 @@ fn cycle_is_freed_although_its_search_was_sent_to_a_lost_shard() {
 fn calls_follow_a_chain_in_order_and_fail_only_in_a_cycle() {
     const LENGTH: usize = 150;
     for shards in [&[1][..], &[2], &[1, 2, 3]] {
-        for cycle_start in
-            [None, Some(LENGTH - 64), Some(LENGTH - 50), Some(LENGTH - 40), Some(LENGTH - 1)]
-        {
+        let cycle_starts = [LENGTH, 64, 50, 40, 1].map(|cycle_length| Some(LENGTH - cycle_length));
+        for cycle_start in [None].into_iter().chain(cycle_starts) {
             let (mut client, roots) = start_linkers(shards);
             let nodes = create_nodes(&mut client, &roots, LENGTH);
             let mut value = cycle_start.map_or(roots[0], |index| nodes[index].promise);
@@ -332,7 +331,12 @@ fn calls_follow_a_chain_in_order_and_fail_only_in_a_cycle() {
                 let indexes = outcomes.into_iter().map(|outcome| from_value(&outcome.unwrap()));
                 assert_eq!(Vec::<u32>::from_iter(indexes), [0, 1, 2, 3]);
             }
-            assert_no_promise_remains(client);
+            // This ring is too large to be freed. See "Reference cycles" in `docs/limits.md`.
+            if cycle_start == Some(0) {
+                client.audit_state();
+            } else {
+                assert_no_promise_remains(client);
+            }
         }
     }
 }

@@ -262,19 +262,34 @@ impl Simulation {
         }
     }
 
+    /// The components whose proofs wait for a message's target, according to the kernel.
+    fn list_waiting_exits(&mut self) -> Vec<usize> {
+        let summaries = Vec::from_iter(
+            (1..=ACTIVE_SHARD_COUNT).flat_map(|shard| self.client.list_problems(shard)),
+        );
+        let is_exit_wait = |wait: &String| wait.starts_with("the target of a saved message");
+        let mut actors = Vec::new();
+        for summary in summaries {
+            if summary.wait.as_ref().is_some_and(is_exit_wait) {
+                let is_waiting = |spawned: &Spawned| {
+                    self.client.identify_owner(spawned.root) == summary.component
+                };
+                actors.push(self.components.iter().position(is_waiting).unwrap());
+            }
+        }
+        actors
+    }
+
     /// A message of a component that has exited can wait for a promise that depends on its proof. Returns whether one did.
     fn terminate_waiting_exit(&mut self) -> bool {
-        let mut summaries =
-            (1..=ACTIVE_SHARD_COUNT).flat_map(|shard| self.client.list_problems(shard));
-        let is_exit_wait = |wait: &String| wait.starts_with("the target of a saved message");
-        let Some(summary) =
-            summaries.find(|summary| summary.wait.as_ref().is_some_and(is_exit_wait))
-        else {
-            return false;
-        };
-        let is_waiting =
-            |spawned: &Spawned| self.client.identify_owner(spawned.root) == summary.component;
-        let actor = self.components.iter().position(is_waiting).unwrap();
+        let waiting_actors = self.list_waiting_exits();
+        let Some(&actor) = waiting_actors.first() else { return false };
+        let history = self.history.borrow();
+        let oracle = Oracle::new(&history.deliveries, &self.shards, &self.terminated_actors);
+        for &sender in &waiting_actors {
+            let has_cause = oracle.has_undecided_target(sender, &waiting_actors);
+            assert!(has_cause, "the exit of actor={sender} waits, but its targets are decided");
+        }
         assert!(self.terminated_actors.insert(actor), "actor={actor} still waits");
         let arguments = TerminateArguments { reason: "blocked".into() };
         let command = create_call(self.components[actor].admin, TERMINATE, arguments);

@@ -175,6 +175,22 @@ impl<'a> Oracle<'a> {
         chain.iter_steps().all(|step| step.sequence <= exit_sequence).then_some(actor)
     }
 
+    /// Whether `sender` has exited, and has an undelivered message to a promise that no component has decided.
+    /// An exit decides its monitors, unless its component is among `waiting_actors`, whose proofs are withheld.
+    pub fn has_undecided_target(&self, sender: Actor, waiting_actors: &[Actor]) -> bool {
+        let has_proof = |actor| self.exits.contains_key(&actor) && !waiting_actors.contains(&actor);
+        let is_pending = |(step, action): &(&Delivery, &Action)| match **action {
+            Action::Send { message, target: Target::Promise(promise), .. }
+                if step.actor == sender && !self.deliveries.contains_key(&message) =>
+            {
+                let chain = self.trace_chain(promise);
+                chain.result.is_none() && !chain.monitored.is_some_and(has_proof)
+            }
+            _ => false,
+        };
+        self.exits.contains_key(&sender) && self.actions.iter().any(is_pending)
+    }
+
     /// A watcher that never ran counts as having one, unless all of its results are known.
     fn may_have_proof(&self, watcher: Id, chains: &[Chain]) -> bool {
         let is_unknown = |chain: &Chain| {

@@ -35,6 +35,8 @@ struct Model {
     client: Client,
     random: ChaCha8Rng,
     submissions: Vec<Submission>,
+    /// Those that were sent in the current round.
+    sent_keys: u64,
     /// Those that a running component has been sent and a session has acknowledged.
     acknowledged_keys: u64,
     succeeded_keys: u64,
@@ -67,6 +69,7 @@ impl Model {
     fn submit_key(&mut self, Caller { namespace, mut process, root }: Caller, key: u64) {
         // Two bits for each key keep a carry from reaching the next one.
         let amount = 1 << (2 * (namespace * KEY_COUNT + key));
+        self.sent_keys |= amount;
         let create_command = if key.is_multiple_of(3) { create_send } else { create_call };
         let command = create_command(root, "add", amount);
         let operation = process.create_submission(Some(&key.to_string()), command);
@@ -182,7 +185,8 @@ impl Model {
         for round in 0..4 {
             let component = self.client.identify_owner(service.root);
             let callers = self.open_callers(component);
-            if round == 3 && seed.is_multiple_of(4) {
+            let is_key_quota_full = round == 3 && seed.is_multiple_of(4);
+            if is_key_quota_full {
                 self.fill_key_quota(component);
             }
             let filler = self.random.random_bool(0.4).then(|| self.fill_session_quota(component));
@@ -193,6 +197,11 @@ impl Model {
                 self.run_random_step(component);
             }
             self.finish_submissions();
+            let refused_keys = std::mem::take(&mut self.sent_keys) & !self.acknowledged_keys;
+            assert!(
+                refused_keys == 0 || is_key_quota_full || filler.is_some(),
+                "seed={seed} round={round} has no full quota, but refused_keys={refused_keys:#b}"
+            );
             if let Some(filler) = filler {
                 filler.run_operation(&mut self.client, SessionOperation::Close);
             }
@@ -207,6 +216,7 @@ impl Model {
 }
 
 /// Each acknowledged key runs exactly once, no other one runs, and no refusal denies that a key has run.
+/// Unless a quota is full, each sent key is acknowledged.
 #[test]
 fn keys_behave_as_one_map_under_random_moves_failovers_deployments_and_quotas() {
     let mut refusals = BTreeSet::new();
@@ -216,6 +226,7 @@ fn keys_behave_as_one_map_under_random_moves_failovers_deployments_and_quotas() 
             client: Client::with_config(3, config),
             random: ChaCha8Rng::seed_from_u64(seed),
             submissions: Vec::new(),
+            sent_keys: 0,
             acknowledged_keys: 0,
             succeeded_keys: 0,
             session_count: 0,
