@@ -8,18 +8,26 @@ The tables omit added tests, added cases and assertions, and changes of comments
 | Test | Change | Repair |
 |---|---|---|
 | `.ci/run` | Below 16 cores it [omits](../design/ci-on-eight-cores.md) the audit, every reproduction and the large model checks, and succeeds. Several fixes of 0.5 have no other test. | Run them on the final commit on a larger machine, and keep the scripts of those fixes in the short run. |
-| `known/proof_stops_timer_of_join` | **Workload.** It required the deadline to run unaided, and now runs `resume --skip` first. [That hang](proof-stops-timer-of-join.md) is back, as the price of [dropping no message](slow-join-refuses-message.md). | Keep the old workload as an expected failure, with a known issue. |
-| `known/advancing_chains_withhold_proof` | **Workload.** `terminate` replaces the exit, whose proof [now waits](leg-to-unresolved-promise.md) for as long as the broker extends its chains. | The same. |
-| `known/failover_reorders_long_chain` | **Timeout,** from 20 to 60 s, without a recorded reason. It is stricter otherwise: no message may become a dead letter. | Restore 20 s, or record the measurement that needs more. |
-| `key_runs_exactly_once_under_random_sessions_failovers_and_deployments` | Deleted. It required every *sent* key to run. Its replacement, `keys_behave_as_one_map_...`, adds moves and quotas but requires only *acknowledged* keys, so a false `conflict` or a lasting `Overloaded` for a new key passes. | In rounds without a full quota, require every sent key. |
 | The simulator's `terminate_blocked_components` | It terminates a component that reports a wait for a message's target, without consulting the model, and one that reports its quota whenever the run has any quota. So it hides a wait that fails to end. | Require an unsettled target in the model. Raise the quota, and require progress. |
-| `random_order`'s `drain_program` | Likewise for the wait of an exit. The oracle still requires the messages whose promises were decided before the exit. | Require that a target is undecided in the history. |
 | The simulator's check of lost shards, in `data_loss.rs` | A shard may stop without a lost commit, as [the fix](relayed-effect-outlives-recovery.md) needs. But any shard that its own status names will do, if that has lost a commit. | Also require that both were forced together, and that a third shard is a witness. |
-| `calls_follow_a_chain_in_order_and_fail_only_in_a_cycle` | **Workload.** The chain grows from 50 to 150, but the cycle through its first promise is gone. No cycle is longer than 64, which is one step of the new detection. | Add `Some(0)`, without the check that the ring is freed. |
-| `known/costly_error_suspends_watcher` | Now an expected failure, with a marked handler, which 0.4 suspended too. No script has the unmarked handler, which passed. | Keep that as a second case. |
-| `state/arguments_suspend_large_state` | The entry point is marked, which is stricter. The final call, which showed that the component still serves, is gone. | Restore a final call. |
-| `state/fitting_arguments_suspend_component` | Marked too. It no longer checks whether fuel or memory ran out, so both cases could meet the same limit. | Assert the cause in each case. |
 | Settlement's two `trade_is_atomic_..._traps_at_any_step` | The quota was their source of traps, and now makes events wait. They no longer require a trap in any escrow. | Add another source of traps. |
+
+## Repaired
+
+Another model made these repairs and ran each test. The restored checks found no new bug. None was run against a kernel with a deliberate fault.
+
+| Test | Change | What was done |
+|---|---|---|
+| `known/proof_stops_timer_of_join` | **Workload.** It required the deadline to run unaided, and now runs `resume --skip` first. [That hang](proof-stops-timer-of-join.md) is back, as the price of [dropping no message](slow-join-refuses-message.md). | `--silent-bank --no-skip` is the old workload, as an expected failure with a known issue. |
+| `known/advancing_chains_withhold_proof` | **Workload.** `terminate` replaces the exit, whose proof [now waits](leg-to-unresolved-promise.md) for as long as the broker extends its chains. | `--exit` is the old workload, as an expected failure with a known issue. |
+| `known/failover_reorders_long_chain` | **Timeout,** from 20 to 60 s, without a recorded reason. It is stricter otherwise: no message may become a dead letter. | It is 20 s again. The whole script took 14 s on a loaded machine. |
+| `key_runs_exactly_once_under_random_sessions_failovers_and_deployments` | Deleted. It required every *sent* key to run. Its replacement, `keys_behave_as_one_map_...`, adds moves and quotas but requires only *acknowledged* keys, so a false `conflict` or a lasting `Overloaded` for a new key passes. | In each round without a full quota, every sent key must be acknowledged, and so run. |
+| `random_order`'s `drain_program` | It terminated a component that reported a wait for a message's target, without consulting the history. The oracle still requires the messages whose promises were decided before the exit. | Each waiting component must have exited with an undelivered message to a promise that is undecided in the history. A monitor is decided by its component's exit, unless that waits too. The history does not show who holds an unused resolver, so such a promise always counts as undecided. |
+| `calls_follow_a_chain_in_order_and_fail_only_in_a_cycle` | **Workload.** The chain grows from 50 to 150, but the cycle through its first promise is gone. No cycle is longer than 64, which is one step of the new detection. | It has the cycle of all 150 promises. That case audits the state, and does not require that the ring is freed. |
+| `known/costly_error_suspends_watcher` | Now an expected failure, with a marked handler, which 0.4 suspended too. No script has the unmarked handler, which passed. | `--unmarked` is the old case, and passes. |
+| `state/arguments_suspend_large_state` | The entry point is marked, which is stricter. The final call, which showed that the component still serves, is gone. | A final call with a small argument must succeed. |
+| `state/fitting_arguments_suspend_component` | The entry point is marked. It no longer checks whether fuel or memory ran out, so both cases could meet the same limit. | Each case asserts its cause. |
+| `known/invalid_arguments_suspend_component --sdk-0.2` | Its module no longer compiled, because the SDK of 0.2 lacks `#[object(must_complete)]`. The review missed this. | The old module is built without the mark, and the rebuilt one with it. |
 
 ## As strict, or justified
 
@@ -89,8 +97,8 @@ The tables omit added tests, added cases and assertions, and changes of comments
 
 | Claim | Verdict |
 |---|---|
-| [A revoked token that reaches only a block image](old-sole-voter.md) | The two histories are indeed alike to the node. But that rules out only a fix that keeps unattended restarts. Requiring `cluster vouch` at each start of a sole voter would end the loss, at a cost in availability. The script's `--old-token` case is not declared as a test. |
-| [No fix of relayed effects can be exact](relayed-effect-outlives-recovery.md) | **Unsound as stated.** It holds for the rows that are stored now. The entry's own table has an exact option, positions in each segment, which was rejected for its cost. The rule that was built errs on the safe side, and so can discard a shard that lost nothing. |
+| [A revoked token that reaches only a block image](old-sole-voter.md) | The two histories are indeed alike to the node. But that rules out only a fix that keeps unattended restarts. Requiring `cluster vouch` at each start of a sole voter would end the loss, at a cost in availability. The entry now says so, and the script's `--old-token` case is an expected failure. |
+| [No fix of relayed effects can be exact](relayed-effect-outlives-recovery.md) | **Unsound as stated.** It holds for the rows that are stored now. The entry's own table has an exact option, positions in each segment, which was rejected for its cost. The rule that was built errs on the safe side, and so can discard a shard that lost nothing. The entry now says so. |
 | [A deleted or older position file cannot be detected](double-damage-erases-commit.md) | Sound for an older one. **Unsound for a deleted one:** since format 4, every log with entries has the file, so no earlier disk lacks it. `check_synced_position` accepts its absence. It could require the end marker, as for an invalid file, unless the store is being converted. No test or known issue has this case. |
 | [An HTTP repeat after its key's removal](http-repeat-outlasts-retention.md) | Sound while keys expire and the header is optional. |
 | [A follower that is added after the last flush](proof-flush-outlasts-suspension.md) | Sound. |

@@ -49,8 +49,10 @@ if it ran within a second of a restart, which is how an interrupted growth is co
 
 A model acting as tester showed both remaining cases on real processes (`admitted/block_image_acknowledges_writes`). Both are still open.
 
-**A revoked token that reaches only the image has no fix.** Take two histories. In one, a one-node cluster stops and restarts. In the other it stops, its disk is imaged, it grows, and the image starts with no link to the
+**A revoked token that reaches only the image has no fix that keeps unattended restarts.** Take two histories. In one, a one-node cluster stops and restarts. In the other it stops, its disk is imaged, it grows, and the image starts with no link to the
 other nodes. The node reads the same bytes, and gets the same request with the same token. So it either serves both, or refuses every restart of a one-node cluster. The revocation happened after the image, so it cannot be in it.
+We first claimed that it has no fix at all, which a [review](changed-tests-of-0.5.md) refuted. Requiring `cluster vouch` at each start of a sole voter would end the loss, but a one-node cluster would then be unavailable after
+every restart until an operator acts. That is not built. The script's `--old-token` case is an expected failure.
 
 **A cluster that grew under 0.3 has a fix, which is not built.** If the image starts with a newer binary, that binary sees a one-node store from before 0.4. It can treat that as a copy, and wait for `cluster vouch`.
 Every one-node cluster that upgrades from 0.3 or earlier would need that command once, as would about twenty tests of such upgrades. An image that also holds the old binary is beyond any rule. Rotating the tokens from before the growth ends the case.

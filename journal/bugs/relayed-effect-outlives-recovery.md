@@ -8,7 +8,8 @@ from 1 through 3 to 2 then ran in two shards, and a payee got 200 for 100.
 **Fix.** Each forced shard collects its *witnesses*: the peers that have received a segment from its lost commits. It reports them once every peer has answered, and the other forced shards wait for that.
 A shard serves only if nobody but itself is a witness. A peer whose replacement has begun has forgotten its witnesses, so it counts as having one.
 
-No fix can be exact. A relay that paid for a client, and one that paid for a lost commit of shard 1, leave the same rows on every remaining disk.
+No rule can be exact with the rows that are stored now: a relay that paid for a client, and one that paid for a lost commit of shard 1, leave the same rows on every remaining disk.
+We first claimed that no fix at all can be exact, which a [review](changed-tests-of-0.5.md) refuted. The second option below is exact, and was rejected for its cost. The rule that was built errs on the safe side, so it can discard a shard that lost nothing.
 
 | Option; only the last was built | Verdict |
 |---|---|

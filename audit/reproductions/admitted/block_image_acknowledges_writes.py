@@ -1,4 +1,5 @@
 # test: fail requires=release-0.3
+# test: fail --old-token
 # known issue: Lost data and wrong answers
 # trigger: The first node of a cluster that grew from one node starts, cut off, on a block image from before the
 #   growth

@@ -21,7 +21,7 @@ def reproduce() -> tuple[bool, str]:
     if not IS_CONTROL:
         cluster.stop_node(leader)
 
-    wait_until(lambda: len(cluster.call_method("receiver", "get_numbers")) > MESSAGE_COUNT, 60)
+    wait_until(lambda: len(cluster.call_method("receiver", "get_numbers")) > MESSAGE_COUNT, 20)
     numbers = cluster.call_method("receiver", "get_numbers")
     assert len(numbers) == MESSAGE_COUNT + 1, f"messages are missing or duplicated: {numbers=}"
     return numbers != sorted({*numbers, MESSAGE_COUNT}), f"the receiver got {numbers=}"

@@ -20,7 +20,7 @@ def reproduce():
     module = build_module("strict_escrow")
     if "--sdk-0.2" in sys.argv:
         support.BINARY = Path(os.environ["VATWORK_0_2_BINARY"])
-        old_module, support.BINARY = build_module("strict_escrow"), BINARY
+        old_module, support.BINARY = build_module("strict_escrow", "unmarked"), BINARY
         cluster = start_old_cluster("VATWORK_0_2_BINARY", 3)
         cluster.deploy_component("escrow", old_module)
         cluster.convert_with_old_modules()

@@ -24,6 +24,7 @@ def find_violations():
                 if "suspended" in (status := cluster.run("list")):
                     return [f"set_count={count} suspends the component: {status}"]
                 assert "exceeded a limit" in str(error), error
+        cluster.call("escrow", "submit_sets", sets=[[1]])
     return []
 
 

@@ -33,6 +33,7 @@ def find_violations():
                 if "suspended" in (status := cluster.run("list")):
                     return [f"element_count={count} suspends the component: {status}"]
                 assert "exceeded a limit" in str(error), error
+                assert ("all fuel consumed" if USES_FUEL else "exceeds the limit") in str(error), error
                 high = count
     assert IS_CONTROL or high < max_count, "no call exceeded a limit"
     print(f"element_count={low} is accepted")

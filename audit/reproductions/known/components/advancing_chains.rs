@@ -40,6 +40,10 @@ impl Party {
         }
     }
 
+    pub fn exit_component(&self) {
+        exit("completed");
+    }
+
     pub fn monitor_peer(&self, peer: PartyRef) {
         peer.monitor().watch(Self::handlers().record_proof());
     }

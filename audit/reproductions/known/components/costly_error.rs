@@ -1,4 +1,5 @@
 //! An escrow with `#[object(must_complete)]` that reads a counterparty's error, and that counterparty.
+//! With the feature `unmarked`, only `commit_leg` must complete.
 use vatwork_sdk::prelude::*;
 
 #[data]
@@ -15,7 +16,8 @@ pub struct Line {
 #[data]
 pub struct EmptyLine {}
 
-#[object(must_complete)]
+#[cfg_attr(feature = "unmarked", object)]
+#[cfg_attr(not(feature = "unmarked"), object(must_complete))]
 impl Escrow {
     pub fn refuse_statement(&self, line_count: u32) -> Result<(), Vec<EmptyLine>> {
         Err(Vec::from_iter((0..line_count).map(|_| EmptyLine {})))
@@ -34,6 +36,9 @@ impl Escrow {
     pub fn get_events(&self) -> Vec<String> {
         self.events.clone()
     }
+
+    #[must_complete]
+    pub fn commit_leg(&mut self) {}
 }
 
 component!(Escrow);

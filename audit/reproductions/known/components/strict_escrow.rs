@@ -1,4 +1,5 @@
 //! An escrow with `#[object(must_complete)]`, none of whose methods can panic.
+//! The feature `unmarked` omits the mark, which the SDK of release 0.2 lacks.
 use vatwork_sdk::prelude::*;
 
 #[data]
@@ -11,7 +12,8 @@ pub enum Order {
 #[derive(Default)]
 pub struct Escrow {}
 
-#[object(must_complete)]
+#[cfg_attr(feature = "unmarked", object)]
+#[cfg_attr(not(feature = "unmarked"), object(must_complete))]
 impl Escrow {
     pub fn submit_order(&self, _order: Order) {}
 
