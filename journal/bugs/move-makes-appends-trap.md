@@ -17,3 +17,7 @@ because only the home knows who created a name. Copying the home's names with ea
 `names_are_limited_for_each_module_and_shard_until_their_events_expire` had a second case, which asserted that visitors use up their host's limits. The second test replaces it.
 
 **Cost.** A module whose components have left their home can create 1,024 names in each host instead of 64, so the home can have more than 1,024.
+
+**The simulator reported these rows as a leak** (`consumer_reads_each_committed_event_once_and_in_order`, seed 0, `streams: 12`). Its check allowed one row for each shard, which was true only while
+a host's own names and its visitors' shared a row. The new rows are no leak: they expire with the retention, which a run does not reach. Raising the bound to the square of the shard count
+would have accepted any name. The check now compares each shard's names with the only possible ones: the stream itself, and one for each other home.

@@ -65,4 +65,4 @@ pub use lifecycle::module_rows::{
 pub use lifecycle::obsolete::list_obsolete_components;
 pub use replacement::{LossReport, ReplacementPlan, plan_replacements};
 pub use storage::{CacheUsage, conversions::SHARD_FORMAT};
-pub use streams::{parse_stream_end, parse_stream_epoch_end, read_stream_end};
+pub use streams::{list_stream_names, parse_stream_end, parse_stream_epoch_end, read_stream_end};

@@ -3,11 +3,12 @@
 use std::ops::ControlFlow;
 
 use rustc_hash::FxHashSet;
-use vatwork_kernel::{AuditReport, audit_shards};
+use vatwork_kernel::{AuditReport, audit_shards, list_stream_names};
+use vatwork_native_engine::create_manifest;
 use vatwork_storage::{MemoryState, StateStore};
 use vatwork_types::{ShardId, state::StateReader};
 
-use crate::{cluster::Cluster, model::TreeCounts, program::Marker};
+use crate::{cluster::Cluster, consumer::STREAM, model::TreeCounts, program::Marker};
 
 /// The tables whose rows are permanent: exit records, and what describes a shard or a channel.
 const PERMANENT_TABLES: [&str; 10] = [
@@ -89,7 +90,8 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
         "exit_queue" | "parked_exits" => *row_count > count,
         "exit_bits" => false,
         // Events outlast their components. The audit has recounted their sizes.
-        "stream_partition" | "streams" => *row_count > shard_count,
+        "stream_partition" => *row_count > shard_count,
+        "streams" => has_unexpected_stream_name(cluster),
         "stream_epochs" | "stream_chunks" => false,
         // One for each target of a rollout, as in the control group.
         "rollout_exits" => false,
@@ -104,6 +106,20 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
         _ => !PERMANENT_TABLES.contains(&table),
     });
     (!row_counts.is_empty()).then(|| format!("leaked row_counts={row_counts:?} cycles={cycles:?}"))
+}
+
+/// A shard has [`STREAM`] once for its own components, and once for each other home whose
+/// components it has hosted. All modules have one name. Each row lasts until the retention ends.
+fn has_unexpected_stream_name(cluster: &Cluster) -> bool {
+    let module_name = create_manifest(&[], &[], 1).name;
+    read_committed_shards(cluster, |shards| {
+        shards.iter().any(|&(host, reader)| {
+            let homes = shards.iter().map(|(home, _)| home).filter(|home| **home != host);
+            let foreign_names = homes.map(|home| format!("{home}/{module_name}/{STREAM}"));
+            let expected_names = Vec::from_iter(foreign_names.chain([STREAM.to_owned()]));
+            list_stream_names(reader).iter().any(|name| !expected_names.contains(name))
+        })
+    })
 }
 
 /// Describes a replica whose rows differ from the committed ones, or a former one that keeps rows.

@@ -23,11 +23,13 @@ use serde::{Deserialize, Serialize};
 pub use staging::{StagedEvents, check_event};
 use vatwork_types::{
     Epoch, ShardId,
+    state::StateReader,
     streams::{StreamEvent, StreamPosition},
 };
 
 use crate::{
     Kernel,
+    audit::visit_rows,
     channels::frame::Item,
     storage::{
         encode_into,
@@ -44,6 +46,13 @@ const CHUNK_OVERHEAD_BYTES: u64 = 64;
 /// other `home` use. Such a row has no events, and expires like any other. No valid name contains a slash.
 fn format_foreign_prefix(home: ShardId, module_name: &str) -> String {
     format!("{home}/{module_name}/")
+}
+
+/// The stream names in the rows of a shard. One that a host counts for another home is `HOME/MODULE/STREAM`.
+pub fn list_stream_names(reader: &dyn StateReader) -> Vec<String> {
+    let mut names = Vec::new();
+    visit_rows(reader, |StreamKey(name), _| names.push(name));
+    names
 }
 
 /// A stream whose name is in use in this shard.
