@@ -19,7 +19,7 @@ need, which a snapshot raises for a while. So a transfer first pauses, and is de
 a minute. That lets the planner choose another node, and bounds the repeated work if there is none.
 
 **A voter can use a quarter of the reserve.** Components may grow until equal disks are all at their reserves. A voter that was down meanwhile needs as much as its peers have,
-and would miss by a few MiB for ever. A learner gets no allowance, because a repair should not push a node below its reserve.
+and would miss by a few MiB for ever. Below the reserve it can use a quarter of the space that is free at the header, so a small shard catches up on any disk and no snapshot fills one. A learner gets no allowance, because a repair should not push a node below its reserve.
 
 **The planner** treats a refusal much like a failed link. The node reports it, the replica moves to the best node that has not refused that shard, and the refusal is
 forgotten after 5 minutes. The node that the shard was to leave is a candidate, which undoes a move for balance. So a full node costs each candidate shard one

@@ -29,7 +29,7 @@ const DISCARD_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A shortage ends this long after the last offer: another leader may have the missing entries.
 const SHORTAGE_TIMEOUT: Duration = OFFER_INTERVAL.saturating_mul(5);
 /// Components can grow until equal disks are at their reserves, and a voter that has missed some of
-/// that growth must still catch up. So it can use this fraction of the reserve.
+/// that growth must still catch up. So it can use this fraction of what is left of the reserve.
 const VOTER_RESERVE_DIVISOR: u64 = 4;
 
 /// Why the replica refuses snapshots.
@@ -54,6 +54,8 @@ pub(super) struct IncomingSnapshot {
     /// Every row is written, and a flush is requested.
     is_complete: bool,
     estimated_bytes: u64,
+    /// No chunk is written unless the disk has more free space than this.
+    min_free_bytes: u64,
     reservation: SnapshotReservation,
     /// Set while the next chunk does not fit.
     discard_time: Option<MonotonicTime>,
@@ -98,14 +100,14 @@ impl Replica {
             && self.incoming_snapshot.as_ref().is_none_or(|snapshot| snapshot.transfer < transfer)
     }
 
-    /// The free space that a snapshot may take.
-    fn get_usable_bytes(&self, environment: &Environment) -> u64 {
+    /// The free space that a snapshot which begins now must leave.
+    fn get_min_free_bytes(&self, environment: &Environment) -> u64 {
         let space = environment.disk_space;
-        let allowance_bytes = match self.membership.is_voter(self.address) {
-            true => space.get_reserve_bytes() / VOTER_RESERVE_DIVISOR,
-            false => 0,
-        };
-        (space.get_free_bytes() + allowance_bytes).saturating_sub(space.get_reserve_bytes())
+        if !self.membership.is_voter(self.address) {
+            return space.get_reserve_bytes();
+        }
+        let free_reserve_bytes = space.get_reserve_bytes().min(space.get_free_bytes());
+        free_reserve_bytes - free_reserve_bytes / VOTER_RESERVE_DIVISOR
     }
 
     /// Begins the installation if the snapshot fits. A refusal keeps complete rows, which a forced
@@ -128,7 +130,8 @@ impl Replica {
         self.discard_incoming_snapshot(environment);
         let replaced_bytes = environment.state.estimate_shard_bytes(self.shard);
         let required_bytes = estimated_bytes.saturating_sub(replaced_bytes);
-        let usable_bytes = self.get_usable_bytes(environment);
+        let min_free_bytes = self.get_min_free_bytes(environment);
+        let usable_bytes = environment.disk_space.get_free_bytes().saturating_sub(min_free_bytes);
         let reservations = &environment.snapshot_reservations;
         let reservation = match reservations.reserve_bytes(required_bytes, usable_bytes) {
             Ok(reservation) => reservation,
@@ -148,6 +151,7 @@ impl Replica {
             received_bytes: 0,
             is_complete: false,
             estimated_bytes,
+            min_free_bytes,
             reservation,
             discard_time: None,
         });
@@ -181,8 +185,9 @@ impl Replica {
         chunk: SnapshotChunk,
     ) -> Option<u64> {
         let SnapshotChunk { transfer, number, content, .. } = chunk;
-        let (now, has_space) = (environment.now, self.get_usable_bytes(environment) > 0);
+        let now = environment.now;
         let snapshot = self.incoming_snapshot.as_mut().filter(|next| next.transfer == transfer)?;
+        let has_space = environment.disk_space.get_free_bytes() > snapshot.min_free_bytes;
         match content {
             // The chunk stays unacknowledged, so the leader repeats it.
             ChunkContent::Rows(_) if number == snapshot.next_number && !has_space => {

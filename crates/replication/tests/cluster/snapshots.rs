@@ -278,3 +278,32 @@ fn voter_catches_up_on_a_disk_at_its_reserve_but_a_learner_waits() {
     set_free_mib(&mut cluster, NODE_4, 257);
     cluster.wait_until_converged();
 }
+
+#[test]
+fn voter_installs_a_small_snapshot_on_a_disk_far_below_its_reserve() {
+    for free_mib in [192, 150, 20] {
+        let mut cluster = Cluster::start(3, 3);
+        cluster.crash_node(NODE_3);
+        cluster.commit_writes(3000);
+        cluster.start_node(NODE_3);
+        set_free_mib(&mut cluster, NODE_3, free_mib);
+        cluster.wait_until(|cluster| get_received_bytes(cluster) > Some(0));
+        cluster.wait_until_converged();
+    }
+}
+
+#[test]
+fn snapshot_of_a_voter_below_its_reserve_pauses_after_a_quarter_of_the_free_space() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.crash_node(NODE_3);
+    cluster.commit_writes(3000);
+    cluster.start_node(NODE_3);
+    set_free_mib(&mut cluster, NODE_3, 100);
+    cluster.wait_until(|cluster| get_received_bytes(cluster) > Some(0));
+    set_free_mib(&mut cluster, NODE_3, 75);
+    let received_bytes = get_received_bytes(&cluster);
+    cluster.run_for_ms(10_000);
+    assert_eq!(get_received_bytes(&cluster), received_bytes);
+    set_free_mib(&mut cluster, NODE_3, 76);
+    cluster.wait_until_converged();
+}
