@@ -42,6 +42,17 @@ class ContinuousBackup:
         process.kill()
         process.wait()
 
+    async def replace_directory(self) -> None:
+        """After a forced recovery, the process must refuse its directory. It then continues in a new one."""
+        assert self.process
+        while self.process.poll() is None:
+            await asyncio.sleep(0.5)
+        if "was recovered or rolled back" not in (output := self.log_path.read_text()[-600:]):
+            self.context.record_violation(f"backup: the process has exit_code={self.process.returncode}: {output}")
+        shutil.rmtree(self.directory)
+        self.flags = [*self.flags, "--take-over"]
+        self.start_process()
+
     async def restart_repeatedly(self) -> None:
         generator = random.Random(f"{self.context.seed}/backup")
         while True:

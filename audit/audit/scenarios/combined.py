@@ -404,7 +404,7 @@ async def trade_among_survivors(context: Context, trading: TradeWorkload) -> dic
 
 @register_scenario("safety", TRADING_MODULES)
 async def run_combined_loss(context: Context) -> None:
-    """Under the same load, a shard loses its majority. It is forced or replaced, and the backup must follow that."""
+    """Under the same load, a shard loses its majority. It is forced or replaced, and the backup must refuse that."""
     async with set_up_exchange(context, 5) as trading, run_backup(context, "archive") as backup:
         consumers = [consumer for consumer in create_consumers() if consumer.stream == "ledger"]
         async with run_in_background(*(run_consumer(trading, consumer) for consumer in consumers)):
@@ -418,6 +418,7 @@ async def run_combined_loss(context: Context) -> None:
                 consumer.error, consumer.accepts_loss = None, True
         await context.check_cluster(context.cluster)
         async with asyncio.timeout(CHECK_TIMEOUT_S):
+            await backup.replace_directory()
             await backup.wait_for_cut()
             record["consumers"] = await read_to_end(trading, consumers)
             await destroy_site(context, trading, backup, consumers, was_backup_current=True)

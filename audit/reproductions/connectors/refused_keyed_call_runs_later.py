@@ -12,7 +12,7 @@ from vatwork import Client, errors
 
 
 def exceed_quota(client):
-    """Returns a session whose keyed results exceed the quota."""
+    """Opens a session whose keyed results exceed the quota."""
     session = client.open_session(shard=1)
     bank = session.import_name("bank")
     bank.call("record", tag="x" * 100_000)
@@ -20,7 +20,7 @@ def exceed_quota(client):
         try:
             bank.call_with_key(str(index), "read_log", start=0)
         except errors.InvalidRequestError:
-            return session
+            return
     raise RuntimeError("the quota refused no call")
 
 
@@ -42,12 +42,16 @@ async def scenario():
             Client(cluster.create_client_config([follower])) as client,
         ):
             bank = client.open_session(key="payments").import_name("bank")
-            large_session = exceed_quota(other)
+            known_sessions = [row["session"] for row in await cluster.query_json("session", "list")]
+            exceed_quota(other)
+            rows = await cluster.query_json("session", "list")
+            (large_session,) = (row["session"] for row in rows if row["session"] not in known_sessions)
             if not IS_CONTROL:
                 cluster.pause_node(follower)
                 await asyncio.sleep(0.1)
             error = await asyncio.to_thread(pay_invoice, bank, "payment")
-            large_session.close()
+            # A client's own `close` keeps the keyed results.
+            await cluster.query_json("session", "close", large_session, "--discard-keys")
             await asyncio.sleep(1)
             cluster.resume_node(follower)
             await asyncio.sleep(4)

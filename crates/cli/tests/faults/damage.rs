@@ -50,11 +50,23 @@ fn damage_tables(fixture: &Fixture, nodes: &[NodeId]) {
     let pids = Vec::from_iter(nodes.iter().map(|&node| fixture.cluster.get_pid(node)));
     // A compaction that has already read a table replaces it unharmed, so its output is damaged too.
     let get_boot_id = |node| fixture.fetch_status(node).map(|status| status.boot_id);
-    let mut unaware_nodes = Vec::from_iter(nodes.iter().map(|&node| (node, get_boot_id(node))));
+    let mut unaware_nodes = Vec::new();
+    fixture.wait_until("every node reports its boot ID", || {
+        unaware_nodes = nodes.iter().filter_map(|&node| Some((node, get_boot_id(node)?))).collect();
+        unaware_nodes.len() == nodes.len()
+    });
     let mut damaged_paths = BTreeSet::new();
     fixture.wait_until("every damaged node restarts", || {
-        unaware_nodes.retain(|&(node, boot_id)| get_boot_id(node) == boot_id);
-        for path in unaware_nodes.iter().flat_map(|&(node, _)| list_tables(node)) {
+        // A node that does not answer may be restarting, or only slow.
+        let mut paths = Vec::new();
+        unaware_nodes.retain(|&(node, old_boot_id)| {
+            let Some(boot_id) = get_boot_id(node) else { return true };
+            if boot_id == old_boot_id {
+                paths.extend(list_tables(node));
+            }
+            boot_id == old_boot_id
+        });
+        for path in paths {
             if damaged_paths.insert(path.clone()) {
                 flip_bit(&path, fs::metadata(&path).map_or(0, |metadata| metadata.len() / 2));
             }

@@ -83,9 +83,16 @@ fn a_shard_that_lost_an_exchange_with_another_does_not_serve() {
 
     let summaries = cluster.get_shard_summaries();
     assert_eq!(
-        (summaries[2].health, summaries[4].health),
-        (ShardHealth::Unavailable, ShardHealth::Healthy)
+        [1, 2, 3, 4].map(|shard| summaries[shard].health),
+        [
+            ShardHealth::Healthy,
+            ShardHealth::Unavailable,
+            ShardHealth::Healthy,
+            ShardHealth::Unavailable
+        ]
     );
+    // Shard 4 was forced too, so its lost commits could have caused what shard 1 has received from shard 2.
+    assert!(summaries[4].waiting_for.concat().contains("through those of shard=2"));
     assert!(summaries[2].waiting_for.concat().contains("restore a backup"));
     assert!(get_refusal(&mut cluster, &session).to_string().contains("restore a backup"));
 }

@@ -164,7 +164,8 @@ fn founder_that_has_run_alone_on_old_files_stops_when_the_real_cluster_reaches_i
         cluster.start_node(FOUNDER);
         cluster.commit_log = commit_log;
         cluster.run_for(Duration::from_secs(5));
-        // The fork issues more maps than the real cluster has.
+        // The fork issues more maps than the real cluster has. It knows only the token from before the growth.
+        let real_token = cluster.client.operator_token.take();
         for index in 100..200 {
             let (label, grant) = (format!("token-{index}"), Grant::Viewer);
             let record = TokenRecord { label, secret_hash: [index; 32], grant };
@@ -176,6 +177,7 @@ fn founder_that_has_run_alone_on_old_files_stops_when_the_real_cluster_reaches_i
                 )
                 .unwrap();
         }
+        cluster.client.operator_token = real_token;
         let forked_map_version = cluster.get_statuses()[&FOUNDER].map_version;
 
         cluster.network.blocked_links.clear();
