@@ -8,8 +8,12 @@
 
 **Fix.** A signal that an arriving message causes returns to the shard that the message came from. If the sender has moved on since, its next message causes another.
 
-**Still through the home,** by reading: changes of storage charges, which are durable and only arrive late, and the credit for spawns and for large results to a client.
-
 **Test.** `credit_slows_a_moved_sender_whose_home_is_unreachable`. It failed with the fix disabled. The signal of the disk quota takes the same path, and has no test of its own.
 
 **Cost.** None.
+
+## Left open
+
+Changes of storage charges still pass through the home. They are durable and only arrive late, but a sender at its quota stays there after its queue has drained: `moves/home_outage_freezes_charges`.
+
+By reading, so does the credit for spawns and for large results to a client. Those signals mostly need a nearly full disk as well, and no script shows them.

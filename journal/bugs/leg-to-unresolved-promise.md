@@ -34,3 +34,8 @@ Delivering the leg unless its target has received the proof was rejected. It nee
 `exit_does_not_wait_for_a_promise_that_only_the_component_itself_could_resolve` guards the exception. The oracle of `random_order` permits a cancellation only after `terminate`.
 
 **Cost.** A decider that never answers, or that waits for the component itself, withholds the proof until an operator acts. That delays refunds, and the abort of a `Decision`. `terminate` still cancels a waiting leg.
+
+## Left open
+
+- `admitted/terminate_cancels_saved_leg`. The argument above covers a promise that never settles. This one settles a second later, and nobody has seen the proof.
+- `admitted/silent_decider_withholds_proof`, which the fix introduced. With `--decision`, the escrow's `Aborted` waits too, because that rejection holds the proof.

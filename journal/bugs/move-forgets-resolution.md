@@ -22,3 +22,7 @@ its watcher, and while it stores it, its messages to that promise precede its la
 and 5 failed because they assert a delay that needs their placement, or call across the link that they break.
 
 **Cost.** Two writes and a copy of the outcome for each settled promise that moves, and one read for each stored promise before the pause. Tables `image_outcomes` and `missing_outcomes`.
+
+## Left open
+
+`moves/move_of_release_0_4_reorders` shows a promise inside an outcome, and with `--stored` a message within the subscription's round trip. A promise in a queued message or a dead letter is known only by reading.

@@ -13,3 +13,8 @@ A promise whose resolver follows another one is still rejected as unknown: it co
 **Tests.** `promise_from_a_lost_former_host_gets_the_outcome_that_its_intact_resolver_gives` and `rejected_result_of_a_one_way_message_in_a_lost_former_host_leaves_one_dead_letter`. Both fail without the fix.
 
 **Cost.** `replace-shards` holds an entry for each such resolver and outcome.
+
+## Left open
+
+`admitted/replacement_loses_verdict` shows three cases: an outcome that only the lost shard had, one with a reference (`--reference`), and a resolver that follows a promise (`--follower`).
+The last needs a plain promise, since a `Decision` cannot follow. The last two did not show with the escrow in the contract's shard, only with it in a third one.

@@ -20,3 +20,7 @@ whose test asserted the opposite in the same scenario. `random_faults` skips the
 no longer lets a message with a proof fail.
 
 **Cost.** A component whose join only an ordered timer completes now stops its timers if somebody sends it that proof, until an operator skips the event. An unordered timer avoids that.
+
+## Left open
+
+`admitted/join_stops_ordered_timer` shows that cost, which the fix introduced. Any component that has the proof and a reference to the escrow can cause it.

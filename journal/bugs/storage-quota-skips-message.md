@@ -21,3 +21,7 @@ A client's call is still rejected as `Trapped`. Its session stores that outcome,
 now assert the wait, with the same bound on storage. The simulator's model permits the quota's trap only for a client's call.
 
 **Cost.** A runaway component keeps its queue, and its ordered timers stop, until an operator acts. One waiting handler holds the component's other notifications.
+
+## Left open
+
+A client that exits after the acknowledgement never reads `Trapped`. Its call does not run when space returns, and leaves no dead letter. `admitted/quota_rejects_saved_call` shows that.

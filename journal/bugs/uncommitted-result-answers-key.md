@@ -22,3 +22,8 @@ The messages in a stale replica can come from such a batch too. They become dead
 
 **Cost.** One small write in each such batch, so events take four writes instead of three, with about 5 bytes for each result. If no batch follows within 50 ms, the deletion takes a commit that nothing waits for.
 A replacement can omit the last few batches of a lagging replica although they had committed.
+
+## Left open
+
+`recovery/uncommitted_message_becomes_letter` redelivers such a letter. The payee gets 100, and the intact payer keeps its 100. The letter's cause does not tell it from a committed message.
+The script's message is in the queue of a suspended payee. One in an outbox left no letter, probably because the successor's move had used its segment's sequence number.

@@ -1,0 +1,55 @@
+# test: fail
+# known issue: Lost data and wrong answers
+# trigger: A sole replica's `synced-position` file is deleted, and the end of its log is erased
+# effect: It [serves without its last commits](journal/bugs/double-damage-erases-commit.md#left-open), and reports no
+#   damage.
+# avoid: Use three replicas, and delete no file of a store.
+"""A sole replica whose log's end is zeroed, and whose `synced-position` is deleted, must not serve without its last call.
+
+The control leaves `synced-position` intact.
+"""
+
+import re
+import struct
+
+from support import IS_CONTROL, Cluster, build_module, run_reproduction, wait_until
+
+EVENT = "acknowledged-payment"
+# Salt, checksum, length of the operations, oldest segment, continuation flag.
+FRAME_HEADER = struct.Struct("<8sIQQB")
+
+
+def erase_last_call(directory):
+    paths = [path for path in directory.rglob("*.log") if re.fullmatch(r"\w+-\w+-\w+", path.stem)]
+    (path,) = (path for path in paths if EVENT.encode() in path.read_bytes())
+    segment = path.read_bytes()
+    salt = FRAME_HEADER.unpack_from(segment)[0]
+    start_offset, marker_offset = segment.rindex(salt, 0, segment.index(EVENT.encode())), segment.rindex(salt)
+    with path.open("r+b") as file:
+        file.seek(start_offset)
+        file.write(bytes(marker_offset - start_offset + FRAME_HEADER.size))
+
+
+def reproduce():
+    module, cluster = build_module(), Cluster(1)
+    cluster.deploy_component("ledger", module)
+    assert cluster.send_http("components/ledger/call/record_event", {"event": EVENT})[0] == 200
+    cluster.stop_node(1)
+    erase_last_call(cluster.get_node_directory(1))
+    if not IS_CONTROL:
+        next(cluster.get_node_directory(1).rglob("synced-position")).unlink()
+    log_offset = len(cluster.get_log_path(1).read_text())
+    cluster.start_node(1)
+
+    def is_serving():
+        return cluster.send_http("components/ledger/call/get_events", node=1)[0] == 200
+
+    wait_until(lambda: not cluster.is_running(1) or is_serving(), 20)
+    if not is_serving():
+        return False, "the node does not serve"
+    events, log = cluster.get_events("ledger"), cluster.get_log_path(1).read_text()[log_offset:]
+    warnings = [line[:200] for line in log.splitlines() if "WARN" in line or "ERROR" in line]
+    return events != [EVENT], f"{events=}, expected={[EVENT]}; {warnings=}"
+
+
+run_reproduction(reproduce)
