@@ -1,7 +1,7 @@
 # test: fail
 # known issue: Hangs and crashes
 # trigger: A join completes only once its component has handled a proof
-# effect: The proof waits for the join, for ever.
+# effect: The proof waits for the join without a time limit. `list --problems` shows it.
 # avoid: Do not let a join's member depend on a proof.
 """A monitor's proof must arrive on a healthy cluster.
 
