@@ -5,7 +5,7 @@
 //! the cluster has undone, because the newest cut must hold every released event.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     path::Path,
     sync::{
@@ -73,7 +73,7 @@ pub enum BackupEvent<'a> {
 #[derive(Serialize, Deserialize)]
 struct ResumeState {
     checkpoint: FeedCheckpoint,
-    /// Of the shards that have had an event.
+    /// Of the shards that have used a stream. One that has only hosted a producer has `START`.
     stream_ends: BTreeMap<ShardId, StreamPosition>,
 }
 
@@ -90,6 +90,17 @@ impl ResumeState {
         }
         Ok(())
     }
+}
+
+/// The `stream_ends` that the images of `image_groups` must contain. Every history contains
+/// `START`, which has no epoch row.
+fn select_unverified_ends(
+    stream_ends: &BTreeMap<ShardId, StreamPosition>,
+    image_groups: &BTreeSet<ShardId>,
+) -> BTreeMap<ShardId, StreamPosition> {
+    let mut ends = stream_ends.clone();
+    ends.retain(|shard, end| image_groups.contains(shard) && *end != StreamPosition::START);
+    ends
 }
 
 fn describe_rewind(shard: ShardId) -> Error {
@@ -214,8 +225,7 @@ impl<'a> ContinuousBackup<'a> {
                 let mut unverified_ends = BTreeMap::new();
                 if let Some(state) = &self.state {
                     state.check_successor(checkpoint)?;
-                    unverified_ends.clone_from(&state.stream_ends);
-                    unverified_ends.retain(|shard, _| image_groups.contains(shard));
+                    unverified_ends = select_unverified_ends(&state.stream_ends, image_groups);
                 }
                 let mut stream_ends =
                     previous.map(|state| state.stream_ends.clone()).unwrap_or_default();
@@ -351,6 +361,16 @@ impl Drop for JobThread {
 
 #[cfg(test)]
 mod tests {
+    use vatwork_types::{Epoch, ShardId, streams::StreamPosition};
+
+    #[test]
+    fn image_need_not_contain_the_end_of_a_partition_without_events() {
+        let end = StreamPosition { epoch: Epoch(1), sequence: 5 };
+        let ends = [(ShardId(1), end), (ShardId(2), StreamPosition::START), (ShardId(3), end)];
+        let actual = super::select_unverified_ends(&ends.into(), &[ShardId(1), ShardId(2)].into());
+        assert_eq!(actual, [(ShardId(1), end)].into());
+    }
+
     #[test]
     fn encodings_are_pinned() {
         let mut pins = vatwork_pins::Pins::default();
