@@ -13,3 +13,6 @@ Asking for the shard after the highest known one was rejected, because abandoned
 **Tests.** `shard_that_the_cached_map_lacks_is_part_of_the_end_and_of_every_final_page` and `without_the_control_group_events_are_read_but_the_end_is_unknown`, which fail without the fix.
 
 A client still ignores a topology with a lower version than one that it has seen, which can only lengthen its routes.
+
+**Misleading error.** A model acting as tester found that `stream read` then said that the events of `partitions=0` were missing, though the control group has none, and that the table in
+`docs/control-plane.md` omitted streams. Both errors now name the control group, and the table has the cost. No test asserts the wording.

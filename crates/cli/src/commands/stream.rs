@@ -4,6 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use vatwork_client::{StreamEvent, StreamMember, StreamOptions, StreamPage, StreamStart};
+use vatwork_types::ShardId;
 
 use crate::{
     connection::ConnectionOptions,
@@ -89,10 +90,7 @@ pub fn run(Command::Read(arguments): Command) -> Result<()> {
                     format_time(time_us)
                 );
             }
-            let message = format!(
-                "partitions={} are unavailable, so their events are missing until they return",
-                format_list(&page.unavailable_partitions)
-            );
+            let message = describe_unavailable_partitions(&page.unavailable_partitions);
             if is_last {
                 ensure!(
                     page.unavailable_partitions.is_empty(),
@@ -110,6 +108,24 @@ pub fn run(Command::Read(arguments): Command) -> Result<()> {
             }
         }
     })
+}
+
+/// `partitions` can include the control group, which has no events.
+fn describe_unavailable_partitions(partitions: &[ShardId]) -> String {
+    let mut shards = partitions.to_vec();
+    shards.retain(|shard| *shard != ShardId::CONTROL);
+    let mut causes = Vec::new();
+    if !shards.is_empty() {
+        causes.push(format!(
+            "partitions={} are unavailable, so their events are missing until they return",
+            format_list(&shards)
+        ));
+    }
+    if partitions.contains(&ShardId::CONTROL) {
+        let cause = "the control group is unavailable, so the events of a new shard may be missing";
+        causes.push(cause.to_owned());
+    }
+    causes.join("; ")
 }
 
 fn is_overdue(withheld_unix_time_us: u64) -> bool {

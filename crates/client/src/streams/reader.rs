@@ -114,8 +114,9 @@ pub(super) async fn read_page(
 }
 
 fn describe_unknown_end(stream: &str, shard: ShardId) -> StreamError {
+    let group = if shard == ShardId::CONTROL { " (the control group)" } else { "" };
     StreamError::Unavailable(format!(
-        "the end of stream={stream:?} is unknown while shard={shard} is unavailable; repeat the \
+        "the end of stream={stream:?} is unknown while shard={shard}{group} is unavailable; repeat the \
          read, or start at the oldest event"
     ))
 }
