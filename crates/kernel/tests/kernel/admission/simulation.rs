@@ -322,8 +322,12 @@ impl Simulation {
         index: usize,
         shard: ShardId,
         request_id: u64,
-        request: ShardRequest,
+        mut request: ShardRequest,
     ) {
+        // The client reads the real wall clock, from which the simulated one is any distance away.
+        if let ShardRequest::Session { options, .. } = &mut request {
+            options.submission_time_us = 0;
+        }
         let id = self.cluster.send_request(shard.0, self.principal, request);
         self.requests.insert(id, (index, shard, request_id));
     }
