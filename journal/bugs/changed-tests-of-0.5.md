@@ -90,7 +90,6 @@ Another model made these repairs and ran each test. The restored checks found no
 | The simulator's cuts | **Timing:** delays of up to 300 ms for each step replace windows | As strict, and holds can now expire. |
 | The simulator's model | No refusal behind a join, the quota traps only a client's call, and a narrower exemption for cycles | Stricter. It still permits an exit to cancel a message. |
 | The simulator's check of rollouts | An exhausted stage must soak | It permitted the skipped soak. |
-| `corrupt_or_truncated_position_file_is_ignored` | Replaced | Stricter. |
 | `upgrade_warns_of_each_removed_mark` | One more method | As strict. |
 
 ## Arguments that no fix is possible

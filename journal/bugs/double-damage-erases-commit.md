@@ -6,15 +6,16 @@
 
 **Cause.** An invalid position file was ignored, because it was created empty and a power loss could leave it so.
 
-**Fix.** The file is created atomically, so only damage makes it invalid. The log then counts as intact only if its end marker follows its last valid frame. Reporting every invalid file as damage was rejected:
-one damaged sector would cost a sole replica an intact log. The first start of a new format version also deleted the file; it now does so only for a store from before 0.4.
+**A fix that was undone.** Commit 9dcf2a9f created the file atomically, and then took an invalid file for damage unless the log's end marker followed its last valid frame.
+It assumed that a power loss leaves an old or a new position. But the file is overwritten in place without a sync, and the marker is not synced either.
+`power_loss_of_every_node_loses_no_acknowledged_message` zeroes such writes, so all three nodes reported damage and every shard stopped. That is worse than the bug, which needs two faults on a sole replica.
 
-**Test.** `invalid_position_file_is_damage_exactly_if_the_end_of_the_log_is_erased`, which was not run without the fix. It replaces `corrupt_or_truncated_position_file_is_ignored`, and includes its cases.
+**What should work.** Two slots in separate sectors, written alternately so that the last synced one is never overwritten. A power loss then always leaves a valid slot, and a file without one is damaged. Not tried.
 
-**Cost.** A damaged position file after a power loss, which can take the unsynced marker, makes the node repair its log.
+**Tests.** `admitted/double_damage_erases_commit` is an expected failure.
 
 ## Left open
 
 A position file that is replaced by an older valid one, together with the log's end, is the disk of an earlier time. A sole replica cannot detect that.
 
-A deleted file also hides the damage, as `admitted/deleted_position_hides_damage` shows. That is not inherent: a store that 0.4 or later has opened has the file, so a missing one could count as invalid.
+A deleted file also hides the damage, as `--deleted` shows. That is not inherent: a store that 0.4 or later has opened has the file, so a missing one could count as invalid.

@@ -42,7 +42,7 @@ fn open_log(directory: &Path) -> SegmentedLog {
     SegmentedLog::open(directory, OpenMode::Create, SEGMENT_BYTES).unwrap()
 }
 
-/// Reads only the segments, because a power loss can revert the file of the synced position.
+/// Reads only the segments, because a power loss can invalidate the file of the synced position.
 fn read_files(directory: &Path) -> Files {
     let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
     let entries = entries.filter(|entry| entry.file_name() != POSITION_FILE_NAME);
@@ -323,25 +323,14 @@ fn log_is_damaged_exactly_if_it_ends_before_its_synced_position() {
 }
 
 #[test]
-fn invalid_position_file_is_damage_exactly_if_the_end_of_the_log_is_erased() {
-    let (intact_files, position) = record_log_states(2).remove(1);
-    let mut erased_files = intact_files.clone();
-    let segment = erased_files.first_entry().unwrap().into_mut();
-    let salt = segment[..size_of::<u64>()].to_vec();
-    let mut frame_offsets =
-        (0..segment.len()).filter(|offset| segment[*offset..].starts_with(&salt));
-    // The last one is the end marker's.
-    let last_frame_offset = frame_offsets.nth_back(1).unwrap();
-    segment[last_frame_offset..].fill(0);
+fn corrupt_or_truncated_position_file_is_ignored() {
+    let (mut files, position) = record_log_states(1).remove(0);
     for offset in 0..position.len() {
         let mut corrupt_position = position.clone();
         corrupt_position[offset] ^= 0x80;
-        for contents in [corrupt_position, position[..offset].to_vec(), vec![0; position.len()]] {
-            for (files, is_erased) in [(&intact_files, false), (&erased_files, true)] {
-                let mut files = files.clone();
-                files.insert(POSITION_FILE_NAME.into(), contents.clone());
-                assert_eq!(is_reported_as_damaged(&files), is_erased, "offset={offset}");
-            }
+        for contents in [corrupt_position, position[..offset].to_vec()] {
+            files.insert(POSITION_FILE_NAME.into(), contents);
+            assert!(recover_contents(&files).is_some(), "offset={offset}");
         }
     }
 }

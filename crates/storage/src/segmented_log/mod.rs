@@ -29,7 +29,7 @@ use vatwork_types::ShardId;
 
 use self::{
     index::{LogIndex, create_damage_error},
-    position::{LogPosition, PositionFile},
+    position::PositionFile,
     queue::{CommitQueue, SyncCallback},
     recovery::recover_log,
     segment::{Segment, SegmentAllocator},
@@ -161,7 +161,6 @@ impl SegmentedLog {
             spare.extend_to_min_bytes()?;
             assert!(allocator.spares.send(spare).is_ok(), "the receiver exists");
         }
-        let position_file = PositionFile::open(directory, LogPosition::from_index(&index))?;
         let shared = Arc::new(SharedLog {
             directory: directory.to_owned(),
             queue: CommitQueue::default(),
@@ -169,6 +168,7 @@ impl SegmentedLog {
             statistics: Mutex::default(),
             sync_interval: Mutex::default(),
         });
+        let position_file = PositionFile::open(directory)?;
         let writer = LogWriter::new(
             shared.clone(),
             position_file,

@@ -15,13 +15,11 @@ use std::{
 use bytes::{Buf, BufMut};
 
 use super::{
-    frame::{HEADER_BYTES, create_end_marker},
     index::{LogIndex, create_damage_error},
     segment::sync_directory,
 };
 
 const FILE_NAME: &str = "synced-position";
-const NEW_FILE_NAME: &str = "synced-position.new";
 const POSITION_BYTES: usize = 16;
 const FILE_BYTES: usize = POSITION_BYTES + 4;
 
@@ -57,18 +55,10 @@ impl LogPosition {
 pub(super) struct PositionFile(File);
 
 impl PositionFile {
-    /// Replaces a missing or invalid file atomically, so that only damage leaves an invalid one. The log must be durable
-    /// up to `position`.
-    pub fn open(directory: &Path, position: LogPosition) -> io::Result<Self> {
-        let (path, new_path) = (directory.join(FILE_NAME), directory.join(NEW_FILE_NAME));
-        if fs::read(&path).is_ok_and(|contents| LogPosition::from_bytes(&contents).is_some()) {
-            return File::options().write(true).open(path).map(Self);
-        }
-        let file = Self(File::create(&new_path)?);
-        file.write_position(position)?;
-        file.sync_position()?;
-        fs::rename(new_path, path)?;
-        sync_directory(directory).map(|()| file)
+    pub fn open(directory: &Path) -> io::Result<Self> {
+        let path = directory.join(FILE_NAME);
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        sync_directory(directory).map(|()| Self(file))
     }
 
     /// The log must be durable up to `position`.
@@ -81,29 +71,16 @@ impl PositionFile {
     }
 }
 
-/// Fails if `index` ends before the recorded position. If the file is damaged, only the end marker shows that the log
-/// is complete. A store of an earlier release may have no file.
+/// Fails if `index` ends before the recorded position. An unreadable file proves nothing.
 pub(super) fn check_synced_position(directory: &Path, index: &LogIndex) -> io::Result<()> {
-    let contents = match fs::read(directory.join(FILE_NAME)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        result => result.unwrap_or_default(),
-    };
+    let contents = fs::read(directory.join(FILE_NAME)).unwrap_or_default();
     let end = LogPosition::from_index(index);
     match LogPosition::from_bytes(&contents) {
         Some(synced) if end < synced => Err(create_damage_error(format!(
             "the log ends at position={end:?}, but was synced up to position={synced:?}"
         ))),
-        None if !has_end_marker(index) => Err(create_damage_error(format!(
-            "the file {FILE_NAME} is invalid, and the log has no end marker at position={end:?}"
-        ))),
         _ => Ok(()),
     }
-}
-
-fn has_end_marker(index: &LogIndex) -> bool {
-    let ((segment, offset), mut header) = (index.get_write_position(), [0; HEADER_BYTES]);
-    segment.file.read_exact_at(&mut header, offset).is_ok()
-        && header == create_end_marker(segment.name.salt)
 }
 
 /// Durably deletes the position of the log in `directory`, which must be closed.

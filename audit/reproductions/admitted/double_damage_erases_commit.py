@@ -1,16 +1,17 @@
 # test: fail
+# test: fail --deleted
 # known issue: Lost data and wrong answers
-# trigger: A sole replica's `synced-position` file is deleted, and the end of its log is erased
-# effect: It [serves without its last commits](journal/bugs/double-damage-erases-commit.md#left-open), and reports no
-#   damage.
-# avoid: Use three replicas, and delete no file of a store.
-"""A sole replica whose log's end is zeroed, and whose `synced-position` is deleted, must not serve without its last call.
+# trigger: A sole replica's log tail and its `synced-position` file are both damaged, or that file is deleted
+# effect: It serves without its last commit, and logs no warning.
+# avoid: Use three replicas.
+"""A sole replica whose log's end and `synced-position` are both zeroed must not serve without its last call.
 
 The control leaves `synced-position` intact.
 """
 
 import re
 import struct
+import sys
 
 from support import IS_CONTROL, Cluster, build_module, run_reproduction, wait_until
 
@@ -36,8 +37,11 @@ def reproduce():
     assert cluster.send_http("components/ledger/call/record_event", {"event": EVENT})[0] == 200
     cluster.stop_node(1)
     erase_last_call(cluster.get_node_directory(1))
-    if not IS_CONTROL:
-        next(cluster.get_node_directory(1).rglob("synced-position")).unlink()
+    for path in [] if IS_CONTROL else cluster.get_node_directory(1).rglob("synced-position"):
+        if "--deleted" in sys.argv:
+            path.unlink()
+        else:
+            path.write_bytes(bytes(path.stat().st_size))
     log_offset = len(cluster.get_log_path(1).read_text())
     cluster.start_node(1)
 
