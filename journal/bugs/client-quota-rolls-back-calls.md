@@ -13,3 +13,11 @@ quota would admit few pending calls.
 and keeps its bound on the disk.
 
 **Cost.** Calls that are already saved can take a client past its quota, up to the fullest replica's available space, and from there by about one outcome a second for each component.
+
+## Regression: a full disk
+
+`known/outcomes_fill_small_disk --default-quota` showed that one outcome a second is no bound: a node exited with a full disk. Where the rollback was, the call now waits at the head of its lane, as at the storage quota,
+while its client's usage exceeds the fullest replica's available space. A discard, the session's end or more space ends the wait, and `list --problems` shows it.
+
+Test: `saved_calls_wait_while_their_outcomes_could_fill_a_disk`, which was not run without the fix. Outcomes from another shard or a later delivery are still only slowed.
+The cost: a client that discards nothing until all of its calls have settled waits until there is space.

@@ -35,6 +35,27 @@ Delivering the leg unless its target has received the proof was rejected. It nee
 
 **Cost.** A decider that never answers, or that waits for the component itself, withholds the proof until an operator acts. That delays refunds, and the abort of a `Decision`. `terminate` still cancels a waiting leg.
 
+## Three faults of that wait
+
+A model acting as tester found them, on real processes. The tests were not run without the fixes.
+
+**Two exited contracts withheld each other's proofs for ever.** Each had a message at a promise that only the other's proof could reject. After a wait of 5 s, an exited component now rejects its resolvers
+as `ResolverDropped`, and its queued calls as undelivered. No proof comes earlier, and no message to a promise of a running decider is cancelled. Test: `exits_that_wait_for_each_others_promises_get_their_proofs`.
+
+| Option | Why not |
+|---|---|
+| Reject at once | Callers would lose the proof in every short wait. |
+| Extend the search for promise cycles to exits | Each held or queued resolver would need a location report whenever the awaited promise changes, and flushes follow the same reports. |
+| Reject a `Decision` too | The first draft did. The SDK reads a rejection without a proof as `Unknown`, so it still waits for the proof. Nothing can be sent to it, so it is in no such cycle. |
+
+The cost: the callers of an exit that waits for over 5 s get no proof in their rejection, and need a monitor.
+
+**After a move, an exit waited for ever for its own promise.** The scan stopped at the result of a call to that promise, which now came first in key order. It now refuses the messages at all own promises before it waits.
+Test: `exit_after_a_move_does_not_wait_for_the_components_own_promise`.
+
+**A leg to the promise of a `retry_on_upgrade` call was still refused,** because the retry handler's context holds that resolver. While an exit waits, the current attempt is now the final one.
+Test: `exit_delivers_a_message_to_the_promise_of_a_retried_call`.
+
 ## Left open
 
 - `admitted/terminate_cancels_saved_leg`. The argument above covers a promise that never settles. This one settles a second later, and nobody has seen the proof.

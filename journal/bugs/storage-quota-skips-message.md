@@ -22,6 +22,17 @@ now assert the wait, with the same bound on storage. The simulator's model permi
 
 **Cost.** A runaway component keeps its queue, and its ordered timers stop, until an operator acts. One waiting handler holds the component's other notifications.
 
+## Two regressions
+
+A model acting as tester found both, on real processes.
+
+**A `Decision` committed 13 s after its deadline.** An unrelated unordered timer waited at the head of the lane that the deadline shares. Such a timer now moves to the lane of the ordered timers, and waits there.
+Letting it trap would lose it, and setting it again would poll. The cost: ordered timers that are already queued pass it. Test: `unordered_timer_passes_one_that_waits_at_the_quota`.
+
+**A cancelled timer kept its lane held,** because only a fall in the usage ended a wait. The cancellation now ends it. Test: `cancellation_ends_the_wait_of_a_timer_at_the_quota`.
+
+Neither test was run without its fix.
+
 ## Left open
 
 A client that exits after the acknowledgement never reads `Trapped`. Its call does not run when space returns, and leaves no dead letter. `admitted/quota_rejects_saved_call` shows that.

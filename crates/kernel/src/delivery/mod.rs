@@ -90,6 +90,7 @@ impl Kernel {
         if self.moves.is_stopped(component) {
             return self.scheduler.block_lane(component, selected_lane);
         }
+        let is_exit_overdue = self.is_exit_overdue(component);
         let row = self.store.get_component(component);
         let (module, incarnation, schemas) = (row.module, row.incarnation, row.schemas.clone());
         let lane = row.trapped_lane.unwrap_or(selected_lane);
@@ -98,6 +99,9 @@ impl Kernel {
             Status::Terminated { has_proof: true, .. } => {
                 let proof = self.get_proof(component);
                 return self.reject_event(component, lane, Reason::Terminated { proof }.into());
+            }
+            Status::Terminated { .. } if is_exit_overdue => {
+                return self.reject_overdue_event(component, lane);
             }
             _ => return self.scheduler.block_lane(component, lane),
         }
@@ -258,7 +262,14 @@ impl Kernel {
             (&result, is_disk_limited, &delivery.purpose)
             && self.can_wait_for_quota(component, delivery.lane)
         {
-            return self.wait_for_quota(component, delivery.lane, cause.clone());
+            let cause = format!("its storage quota: {cause}");
+            return self.wait_for_quota(component, delivery.lane, cause);
+        }
+        if let (Ok(abort), Purpose::Event) = (&result, &delivery.purpose)
+            && let Some(session) =
+                self.find_full_session(&delivery.transaction, abort.as_ref(), delivery.lane)
+        {
+            return self.wait_for_outcome_space(component, delivery.lane, session);
         }
         if matches!((&result, &delivery.purpose), (Ok(None), Purpose::Event)) {
             if !self.admit_transaction(&delivery.transaction, delivery.lane) {

@@ -215,7 +215,12 @@ impl Kernel {
     }
 
     /// For a terminated component, which may not have finished an earlier upgrade's rejections.
-    fn reject_resolver(&mut self, holder: HolderId, name: LocalName, held: HeldResolver) {
+    pub(super) fn reject_resolver(
+        &mut self,
+        holder: HolderId,
+        name: LocalName,
+        held: HeldResolver,
+    ) {
         if !held.is_durable && has_ended(name, self.store.get_component(holder).incarnation) {
             return self.send_rejection_page(holder, get_lifetime(name), &[(name, held)]);
         }

@@ -40,7 +40,7 @@ pub struct Sweeper {
     /// The holders whose first job waits for an acknowledgement or a settlement.
     waiting_holders: BTreeSet<HolderId>,
     pub(super) windows: FxHashMap<HolderId, RejectionWindow>,
-    pub(super) own_promises: FxHashMap<HolderId, super::waiting_messages::OwnPromises>,
+    pub(super) exit_waits: FxHashMap<HolderId, super::waiting_messages::ExitWait>,
     pub(super) retry_windows: RetryWindows,
     pub(super) rejection_queues: RejectionQueues,
     pub(super) feeder_gate: FeederGate,
@@ -285,12 +285,12 @@ impl Kernel {
     }
 
     fn check_final_messages(&mut self, component: HolderId, job: &mut Sweep) -> TaskState {
-        let is_waiting = match self.await_waiting_messages(component, job) {
-            Some(state) => state == TaskState::Idle,
-            None => self.await_final_messages(component, job) == AcknowledgementStatus::Awaited,
-        };
-        self.sweeper.waiting_holders.extend(is_waiting.then_some(component));
-        TaskState::from_readiness(!is_waiting)
+        let state = self.await_waiting_messages(component, job).unwrap_or_else(|| {
+            let status = self.await_final_messages(component, job);
+            TaskState::from_readiness(status != AcknowledgementStatus::Awaited)
+        });
+        self.sweeper.waiting_holders.extend((state != TaskState::Ready).then_some(component));
+        state
     }
 
     /// Returns how many rows it handled.

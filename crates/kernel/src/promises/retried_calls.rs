@@ -80,8 +80,26 @@ impl Kernel {
         name: LocalName,
     ) -> Option<Attempt> {
         let attempt = self.find_attempt(component, name)?;
-        self.store.get_live_incarnation(component)?;
-        find_upgraded_component(self.store.get_promise(attempt.result)).is_none().then_some(attempt)
+        let is_final = match self.store.get_live_incarnation(component) {
+            Some(_) => find_upgraded_component(self.store.get_promise(attempt.result)).is_none(),
+            None => self.is_exit_waiting(component),
+        };
+        is_final.then_some(attempt)
+    }
+
+    /// For a `component` whose exit waits. If the watcher `name` belongs to a retried call, returns the promise that its
+    /// author holds, and finishes the call if its attempt has settled.
+    pub(crate) fn review_retried_call(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+    ) -> Option<PromiseId> {
+        let attempt = self.find_attempt(component, name)?;
+        let promise = attempt.resolver.promise;
+        if self.get_watcher_mut(component, name).unsettled_count == 0 {
+            self.finish_retried_call(component, name, attempt);
+        }
+        Some(promise)
     }
 
     /// Whether `result` belongs to the current attempt of the retried call whose author holds `promise`.
@@ -167,7 +185,10 @@ impl Kernel {
         if let Some(origin) = self.find_origin(result) {
             self.send_origin(promise, origin);
         }
-        self.update_resolver(component, resolver_name, None);
+        match self.store.get_live_incarnation(component) {
+            Some(_) => self.update_resolver(component, resolver_name, None),
+            None => self.remove_final_resolver(component, resolver_name),
+        }
         self.remove_watcher(component, name);
         match promise.shard == self.shard {
             true => self.settle_promise(promise, outcome),

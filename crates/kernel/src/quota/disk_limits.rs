@@ -29,6 +29,7 @@ impl Kernel {
     /// Sets the space of each reachable replica's disk.
     pub fn set_disk_spaces(&mut self, spaces: Vec<DiskSpace>) {
         self.disk_limits.set_spaces(spaces);
+        self.schedule_outcome_review();
         if self.get_shard_quota() == self.get_majority_quota() {
             self.disk_limits.revoke_grants();
         }

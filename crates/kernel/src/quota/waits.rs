@@ -4,6 +4,8 @@
 //! The delivery is discarded, and the event stays at the head of its lane. So whatever must follow it waits too: its
 //! sender's later messages, that sender's proof, and the ordered timers. Other lanes run, and can free storage.
 //!
+//! A client's call waits in the same way while its large outcome could fill a disk.
+//!
 //! All of this is volatile: a new leader runs the event again, with its own quota.
 
 use std::{
@@ -11,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use vatwork_abi::LocalName;
 use vatwork_types::MonotonicTime;
 
 use crate::{
@@ -30,6 +33,8 @@ struct QuotaWait {
     held_lanes: BTreeSet<Lane>,
     /// The highest usage at which a delivery was discarded.
     used_bytes: u64,
+    /// The sessions whose calls wait because of their clients' stored outcomes.
+    sessions: BTreeSet<HolderId>,
     retry_time: MonotonicTime,
 }
 
@@ -55,14 +60,19 @@ impl Kernel {
             if message.sender.holder.is_session() && message.reply.is_some())
     }
 
-    /// The delivery of the head of `lane` has been discarded because of `cause`.
+    /// The delivery of the head of `lane` has been discarded. `cause` names the quota.
     pub(crate) fn wait_for_quota(&mut self, component: HolderId, lane: Lane, cause: String) {
         self.close_bypass();
+        if lane == Lane::UnorderedTimers {
+            // No unordered timer may wait for another, so this one runs again, and waits, as an ordered one.
+            let event = self.pop_event(component, lane);
+            return self.push_event(component, Lane::Timers, event);
+        }
         self.scheduler.hold_lane(component, lane);
         let used_bytes = self.store.get_usage(component).get_total_bytes();
         let id = self.get_component_id(component);
         let wait = self.quota_waits.0.entry(component).or_insert_with(|| {
-            tracing::warn!(component = %id, cause, "a delivery waits for its storage quota");
+            tracing::warn!(component = %id, cause, "a delivery waits for a quota");
             QuotaWait { retry_time: self.now.monotonic + RETRY_DELAY, ..QuotaWait::default() }
         });
         wait.used_bytes = wait.used_bytes.max(used_bytes);
@@ -70,11 +80,39 @@ impl Kernel {
         wait.held_lanes.insert(lane);
     }
 
-    /// Repeats the deliveries of each component whose usage has fallen. Only a slice changes a usage, so no timer polls.
+    /// The delivery of the head of `lane` has been discarded, because its outcome for `session` could fill a disk.
+    pub(crate) fn wait_for_outcome_space(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        session: HolderId,
+    ) {
+        let limit_bytes = self.disk_limits.get_outcome_limit();
+        let cause = format!(
+            "disk space: its caller's sessions store more than limit_bytes={limit_bytes}; see `vatwork session list`"
+        );
+        self.wait_for_quota(component, lane, cause);
+        self.quota_waits.0.get_mut(&component).expect("a lane waits").sessions.insert(session);
+    }
+
+    /// Causes a slice, and so a review, if any call waits for the disks, whose space has changed.
+    pub(crate) fn schedule_outcome_review(&mut self) {
+        for (component, wait) in &self.quota_waits.0 {
+            if !wait.sessions.is_empty() {
+                self.scheduler.schedule_wake(*component, wait.retry_time);
+            }
+        }
+    }
+
+    /// Repeats the deliveries of each component whose usage, or whose caller's, has fallen. Only a slice changes a usage,
+    /// so no timer polls.
     pub(crate) fn review_quota_waits(&mut self) {
         for component in Vec::from_iter(self.quota_waits.0.keys().copied()) {
             let QuotaWait { used_bytes, retry_time, .. } = self.quota_waits.0[&component];
-            if self.store.get_usage(component).get_total_bytes() >= used_bytes {
+            let sessions = self.quota_waits.0[&component].sessions.clone();
+            if self.store.get_usage(component).get_total_bytes() >= used_bytes
+                && sessions.into_iter().all(|session| self.exceeds_outcome_limit(session))
+            {
                 continue;
             }
             match retry_time <= self.now.monotonic {
@@ -91,9 +129,19 @@ impl Kernel {
         }
     }
 
+    /// Ends the wait of the timer `name`, which has been cancelled.
+    pub(crate) fn release_cancelled_timer(&mut self, component: HolderId, name: LocalName) {
+        if self.quota_waits.is_waiting(component, Lane::Timers)
+            && matches!(*self.store.peek_event(component, Lane::Timers),
+                Event::Notification { watcher, .. } if watcher == name)
+        {
+            self.release_quota_waits(component);
+        }
+    }
+
     /// Finds a lane whose head waits for the quota, and describes that wait.
     pub(crate) fn find_quota_blocked_lane(&self, component: HolderId) -> Option<(Lane, String)> {
         let (lane, cause) = self.quota_waits.0.get(&component)?.causes.first_key_value()?;
-        Some((*lane, format!("its storage quota: {cause}")))
+        Some((*lane, cause.clone()))
     }
 }

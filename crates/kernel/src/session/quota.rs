@@ -7,17 +7,19 @@
 //! A session's usage is computed from counts that its rows keep anyway. Only a large result adds a
 //! write, and the client's account follows the usage in steps of [`ACCOUNT_STEP_BYTES`].
 
+use vatwork_abi::Rejection;
 use vatwork_types::{ClientId, TokenId, session::CommandId};
 
 use crate::{
     Kernel,
-    identity::{HolderId, PromiseId, Sender},
+    identity::{HolderId, Identity, PromiseId, Sender},
+    promises::get_outcome_bytes,
     quota::{IMPORT_BYTES, RESULT_BYTES, ROW_BYTES, get_excess_result_bytes},
     storage::{
-        rows::{ClientAccount, CommandResult, Garbage, SessionDetails},
+        rows::{ClientAccount, CommandResult, Event, Garbage, Lane, SessionDetails},
         schema::{ClientAccountKey, SessionDetailsKey, SessionKey, UsageKey},
     },
-    transaction::check_limit,
+    transaction::{Transaction, check_limit},
 };
 
 /// The charge for a session's own rows, apart from the three copies of its key.
@@ -92,6 +94,42 @@ impl Kernel {
     pub(super) fn check_watch_quota(&mut self, session: HolderId) -> Result<(), String> {
         let client_bytes = self.update_account(session).client_total;
         self.check_client_quota(client_bytes).and(self.check_session_quota(session))
+    }
+
+    /// Whether `session` is open, and further outcomes of its client could fill a disk.
+    pub(crate) fn exceeds_outcome_limit(&mut self, session: HolderId) -> bool {
+        if self.store.get(SessionKey(session)).is_none() {
+            return false;
+        }
+        let client = self.get_session_details(session).client;
+        self.get_account(client).byte_count > self.disk_limits.get_outcome_limit()
+    }
+
+    /// Returns the session of this shard whose call is the head of `lane`, if the delivery gives it a large outcome above
+    /// its client's outcome limit. `abort` is the delivery's own rejection. Only a call's first delivery can wait without
+    /// a bound, because a later one would hold the events of other senders.
+    pub(crate) fn find_full_session(
+        &mut self,
+        transaction: &Transaction,
+        abort: Option<&Rejection<Identity>>,
+        lane: Lane,
+    ) -> Option<HolderId> {
+        let (promise, result_bytes) = match abort {
+            Some(rejection) => (None, get_outcome_bytes(&Err(rejection.clone()))),
+            None => (transaction.iter_resolutions())
+                .map(|(resolver, outcome)| (Some(resolver.promise), get_outcome_bytes(outcome)))
+                .max_by_key(|(_, result_bytes)| *result_bytes)?,
+        };
+        if result_bytes as u64 <= RESULT_BYTES {
+            return None;
+        }
+        let Event::Message(message) = self.store.peek_event(transaction.get_holder(), lane) else {
+            return None;
+        };
+        let (sender, reply) = (message.sender, message.reply?);
+        let session = self.find_local_sender(sender).filter(|holder| holder.is_session())?;
+        (promise.is_none_or(|id| id == reply.promise) && self.exceeds_outcome_limit(session))
+            .then_some(session)
     }
 
     /// The outcome of `promise` is stored at any usage, because its call has committed. If the client's outcomes

@@ -218,7 +218,10 @@ impl Kernel {
                 let old = std::mem::replace(&mut watcher.context, new.clone());
                 self.recount_record(component, role, Some(&old), Some(&new));
             }
-            Effect::CancelTimer(name) => self.remove_watcher(component, name),
+            Effect::CancelTimer(name) => {
+                self.remove_watcher(component, name);
+                self.release_cancelled_timer(component, name);
+            }
             Effect::Log(level, message) => self.append_log(component, trace, level, message),
         }
     }

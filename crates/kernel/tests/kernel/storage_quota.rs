@@ -368,3 +368,78 @@ fn operator_skips_a_message_that_waits_at_the_quota() {
     assert!(letter.cause.contains(TRAP_TEXT), "{letter:?}");
     client.audit_state();
 }
+
+/// Returns a component near its quota with a due timer that exceeds it. `set` sets a timer that logs and stores as many
+/// bytes as its argument says, `cancel` cancels the first one, and `clear` frees the storage.
+fn create_waiting_timer(client: &mut Client, is_ordered: bool) -> Slot {
+    let first_timer = std::rc::Rc::new(std::cell::Cell::new(None));
+    let manifest = create_manifest(&["fill", "set", "cancel", "clear"], &["run"], 1);
+    let module = client.engine.register_module(manifest, move |guest, event| {
+        match event {
+            Event::Message { method, arguments, .. } => match method.as_str() {
+                "fill" => guest.write_root("x".repeat(250_000))?,
+                "clear" => guest.write_root(())?,
+                "cancel" => {
+                    guest
+                        .run_syscall(Syscall::CancelTimer { timer: first_timer.get().unwrap() })?;
+                    // The usage must not fall.
+                    guest.write_root("x".repeat(252_000))?;
+                }
+                _ => {
+                    let (delay_us, handler) = (1000, "run".into());
+                    let context = to_record(from_value::<usize>(&arguments));
+                    let timer = guest.obtain_name(match is_ordered {
+                        true => Syscall::SetTimer { delay_us, handler, context },
+                        false => Syscall::SetUnorderedTimer { delay_us, handler, context },
+                    })?;
+                    first_timer.set(first_timer.get().or(Some(timer)));
+                }
+            },
+            Event::Notification { context, .. } => {
+                let byte_count: usize = from_value(&context.value);
+                set_timer(guest, 3_600_000_000, to_record("x".repeat(byte_count)))?;
+                let message = byte_count.to_string();
+                guest.run_syscall(Syscall::Log { level: LogLevel::Info, message })?;
+            }
+            _ => guest.write_root(())?,
+        }
+        Ok(Completion::Return(Value::null()))
+    });
+    let root = from_value::<Spawned>(&client.try_spawn(1, module, ()).unwrap()).root;
+    client.call_method::<()>(root, "fill", ());
+    client.call_method::<()>(root, "set", 20_000);
+    client.run_for(Duration::from_secs(2));
+    assert_waits_for_quota(client, root);
+    root
+}
+
+#[test]
+fn unordered_timer_passes_one_that_waits_at_the_quota() {
+    let mut client = create_client();
+    let root = create_waiting_timer(&mut client, false);
+    client.call_method::<()>(root, "set", 1);
+    client.run_for(Duration::from_secs(2));
+    assert_eq!(read_log(&mut client, root), ["1"]);
+    client.restart_leader(1);
+    client.run_for(Duration::from_secs(2));
+    assert_waits_for_quota(&mut client, root);
+
+    client.call_method::<()>(root, "clear", ());
+    client.run_for(Duration::from_secs(2));
+    assert_eq!(read_log(&mut client, root), ["1", "20000"]);
+    client.audit_state();
+}
+
+#[test]
+fn cancellation_ends_the_wait_of_a_timer_at_the_quota() {
+    for is_ordered in [true, false] {
+        let mut client = create_client();
+        let root = create_waiting_timer(&mut client, is_ordered);
+        client.call_method::<()>(root, "cancel", ());
+        client.call_method::<()>(root, "set", 1);
+        client.run_for(Duration::from_secs(2));
+        assert_eq!(read_log(&mut client, root), ["1"]);
+        assert_eq!(client.inspect_owner(root).summary.wait, None);
+        client.audit_state();
+    }
+}

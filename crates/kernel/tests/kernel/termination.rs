@@ -163,3 +163,167 @@ fn exit_does_not_wait_for_a_promise_that_only_the_component_itself_could_resolve
     assert_eq!(client.list_dead_letters(root).len(), 1);
     client.audit_state();
 }
+
+/// `hold` keeps its resolver, which `answer` fulfils with the root. `send_leg` and `send_retried_leg` pipeline `log` to
+/// a call of `hold`. `create` creates a promise, and `send_chain` pipelines `log` to a call on that.
+fn spawn_parties<const COUNT: usize>(
+    client: &mut Client,
+    shards: [u32; COUNT],
+) -> [Spawned; COUNT] {
+    let methods = [
+        "hold",
+        "answer",
+        "send_leg",
+        "send_retried_leg",
+        "create",
+        "send_chain",
+        "decide",
+        "log",
+        "exit",
+    ];
+    let manifest = create_manifest(&methods, &[RETRY_HANDLER, DECISION_HANDLER], 1);
+    let module = client.engine.register_module(manifest, |guest, event| {
+        let Event::Message { method, record, arguments, .. } = event else {
+            return guest.write_root(()).map(|()| Completion::Return(Value::null()));
+        };
+        let create_send = |target, method: &str, reply| Syscall::Send {
+            target,
+            method: method.into(),
+            arguments: Value::null(),
+            reply,
+        };
+        match method.as_str() {
+            "hold" => {
+                let resolver = guest.obtain_name(Syscall::TakeResolver)?;
+                guest.write_root(Slot(resolver))?;
+            }
+            "answer" => {
+                let resolution = Resolution::Fulfill(Value::from_slot(guest.root));
+                guest.run_syscall(Syscall::Resolve {
+                    resolver: record.value.slots[0],
+                    resolution,
+                })?;
+            }
+            "create" => {
+                let (promise, resolver) = create_promise(guest)?;
+                guest.write_root((Slot(promise), Slot(resolver)))?;
+            }
+            "decide" => {
+                let (promise, resolver) = create_promise(guest)?;
+                guest.run_syscall(Syscall::MakeResolverDurable { resolver })?;
+                let (handler, context) = (DECISION_HANDLER.into(), to_record(Slot(resolver)));
+                guest.run_syscall(Syscall::SetUnorderedTimer {
+                    delay_us: 3_600_000_000,
+                    handler,
+                    context,
+                })?;
+                return Ok(Completion::Return(to_value([Slot(promise)])));
+            }
+            "log" => {
+                drop(guest.run_syscall(Syscall::Log { level: LogLevel::Info, message: method })?)
+            }
+            "exit" => drop(guest.run_syscall(Syscall::Exit { reason: "finished".into() })?),
+            _ => {
+                let callee = *arguments.slots.first().unwrap_or_else(|| &record.value.slots[0]);
+                let mut target =
+                    guest.obtain_name(create_send(callee, "hold", ReplyMode::Promise))?;
+                if method == "send_retried_leg" {
+                    let (promise, resolver) = create_promise(guest)?;
+                    guest.run_syscall(Syscall::MakeResolverDurable { resolver })?;
+                    let (handler, context) = (RETRY_HANDLER.into(), to_record(Slot(resolver)));
+                    guest.run_syscall(Syscall::Watch {
+                        promises: vec![target],
+                        handler,
+                        context,
+                    })?;
+                    target = promise;
+                }
+                guest.run_syscall(create_send(target, "log", ReplyMode::OneWay))?;
+            }
+        }
+        Ok(Completion::Return(Value::null()))
+    });
+    shards.map(|shard| from_value(&client.try_spawn(shard, module, ()).unwrap()))
+}
+
+fn has_proof_within(client: &mut Client, party: Spawned, timeout_s: u64) -> bool {
+    let request_id = client.submit_command(Command::Monitor { object: party.root.0 });
+    client.run_for(std::time::Duration::from_secs(timeout_s));
+    matches!(client.find_final_response(request_id), Some(Response::Settled(Ok(_))))
+}
+
+#[test]
+fn exits_that_wait_for_each_others_promises_get_their_proofs() {
+    for is_call_queued in [false, true] {
+        let mut client = Client::new(2);
+        let [left, right, silent] = spawn_parties(&mut client, [1, 2, 2]);
+        let [decision] = client.call_method::<[Slot; 1]>(left.root, "decide", ());
+        client.call_method::<()>(left.root, "send_leg", right.root);
+        client.run_until_idle();
+        if is_call_queued {
+            client.call_method::<()>(left.root, "exit", ());
+        }
+        client.call_method::<()>(right.root, "send_leg", left.root);
+        client.call_method::<()>(right.root, "send_leg", silent.root);
+        if !is_call_queued {
+            client.run_until_idle();
+            client.call_method::<()>(left.root, "exit", ());
+        }
+        client.call_method::<()>(right.root, "exit", ());
+        assert!(has_proof_within(&mut client, left, 10), "is_call_queued={is_call_queued}");
+        let response = client.run_command(Command::Watch { promise: decision.0 });
+        assert!(
+            matches!(
+                response,
+                Response::Settled(Err(Rejection { reason: Reason::Terminated { .. }, .. }))
+            ),
+            "response={response:?}"
+        );
+        client.audit_state();
+
+        // The leg to a running component is kept.
+        assert!(!has_proof_within(&mut client, right, 10));
+        client.call_method::<()>(silent.root, "answer", ());
+        assert!(has_proof_within(&mut client, right, 1));
+        assert_eq!(read_log(&mut client, silent.root), ["log"]);
+        for party in [left, right] {
+            assert_eq!(client.list_dead_letters(party.root).len(), 1);
+        }
+        client.run_until_idle();
+        client.audit_state();
+    }
+}
+
+#[test]
+fn exit_after_a_move_does_not_wait_for_the_components_own_promise() {
+    let mut client = Client::new(2);
+    let [party] = spawn_parties(&mut client, [2]);
+    client.call_method::<()>(party.root, "create", ());
+    client.move_component(party.admin, 1).unwrap();
+    client.call_method::<()>(party.root, "send_chain", ());
+    client.call_method::<()>(party.root, "exit", ());
+    assert!(has_proof_within(&mut client, party, 1));
+    client.run_until_idle();
+    client.audit_state();
+}
+
+#[test]
+fn exit_delivers_a_message_to_the_promise_of_a_retried_call() {
+    for has_failover in [false, true] {
+        let mut client = Client::new(2);
+        let [contract, seller] = spawn_parties(&mut client, [1, 2]);
+        client.call_method::<()>(contract.root, "send_retried_leg", seller.root);
+        client.call_method::<()>(contract.root, "exit", ());
+        assert!(!has_proof_within(&mut client, contract, 10));
+        client.audit_state();
+        if has_failover {
+            client.restart_leader(1);
+        }
+        client.call_method::<()>(seller.root, "answer", ());
+        assert!(has_proof_within(&mut client, contract, 2));
+        assert_eq!(read_log(&mut client, seller.root), ["log"]);
+        assert_eq!(client.list_dead_letters(contract.root), []);
+        client.run_until_idle();
+        client.audit_state();
+    }
+}

@@ -40,6 +40,12 @@ fn is_cycle_rejection(outcome: &Outcome) -> bool {
     decode_value::<String>(error).is_ok_and(|text| text.ends_with("wait for each other in a cycle"))
 }
 
+/// An exit that has waited too long rejects calls without its proof.
+fn is_overdue_exit_rejection(reason: &Reason) -> bool {
+    let Reason::Failed { error } = reason else { return false };
+    decode_value::<String>(error).is_ok_and(|text| text.ends_with("its proof waits for a promise"))
+}
+
 impl Model {
     /// Also binds the names in the value, or in the outermost reason.
     pub(super) fn check_outcome(&mut self, observer: Actor, promise: PromiseId, outcome: &Outcome) {
@@ -160,8 +166,10 @@ impl Model {
 
     fn check_call_rejection(&mut self, observer: Actor, index: MessageIndex, reason: &Reason) {
         let message = &self.messages[index];
+        let kinds = self.list_possible_rejections(message);
         let is_valid = message.delivery_incarnation.is_none()
-            && self.list_possible_rejections(message).contains(&reason.get_kind_name());
+            && (kinds.contains(&reason.get_kind_name())
+                || (is_overdue_exit_rejection(reason) && kinds.contains(&"terminated")));
         assert!(is_valid, "G1: {message:?} was rejected with {reason:?}");
         let Destination::Object(object) = self.find_destination(message.target) else { return };
         let (Identity::Root(owner) | Identity::Object(owner, _)) = object else {

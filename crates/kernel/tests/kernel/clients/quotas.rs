@@ -227,6 +227,54 @@ fn every_committed_call_can_be_fetched_and_its_outcomes_fill_no_disk() {
     }
 }
 
+#[test]
+fn saved_calls_wait_while_their_outcomes_could_fill_a_disk() {
+    const CALL_COUNT: u64 = 200;
+    let small_disk = DiskSpace::new(16 << 20, 16 << 20);
+    for has_discard in [false, true] {
+        let mut client = Client::new(1);
+        let module =
+            client.engine.register_module(create_manifest(&["count", "get"], &[], 1), run_counter);
+        let service: Spawned = from_value(&client.try_spawn(1, module, ()).unwrap());
+        let component = client.identify_owner(service.root);
+        let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 1);
+        let call = create_call(process.import_root(&mut client, component), "count", 0);
+        client.call_method::<()>(service.admin, SUSPEND, ());
+        let first_sequence = process.next_sequence;
+        (0..CALL_COUNT).for_each(|_| _ = process.send_command(&mut client, None, call.clone()));
+        client.run_for(Duration::from_secs(1));
+        client.get_shard(1).kernel.set_disk_spaces(vec![
+            small_disk,
+            DiskSpace::default(),
+            DiskSpace::default(),
+        ]);
+        client.call_method::<()>(service.admin, RESUME, ());
+        client.run_for(Duration::from_secs(50));
+        let byte_count = sum_bytes(&mut client);
+        assert!(
+            byte_count < small_disk.get_available_bytes() + (1 << 20),
+            "byte_count={byte_count}"
+        );
+        let summary = client.inspect_owner(service.root).summary;
+        assert!(
+            summary.wait.as_ref().is_some_and(|wait| wait.contains("disk space")),
+            "{summary:?}"
+        );
+
+        if has_discard {
+            let count = client.call_method::<u64>(service.root, "get", ());
+            let ranges = std::iter::once(0..first_sequence + count).collect();
+            process.run_operation(&mut client, SessionOperation::DiscardResults(ranges));
+        } else {
+            client.get_shard(1).kernel.set_disk_spaces(vec![DiskSpace::default()]);
+        }
+        client.run_for(Duration::from_secs(5));
+        assert_eq!(client.call_method::<u64>(service.root, "get", ()), CALL_COUNT);
+        client.run_until_idle();
+        client.audit_state();
+    }
+}
+
 /// `count` makes as many tail calls as its argument says, then increments the root and returns it with padding.
 fn run_counter(guest: &mut Guest, event: Event) -> GuestResult {
     let (object, mut count, mut result) = (guest.root, 0_u64, to_value(()));
