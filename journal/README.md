@@ -423,6 +423,7 @@ open bugs.
 - [A poll missed a result that reached its follower between two answers](bugs/poll-misses-forwarded-result.md)
 - [A polled timer overtakes a payment in a short outage](bugs/poll-misses-payment.md)
 - [A long chain of promises fails a message](bugs/promise-chain-limit.md)
+- [A client's call to a promise was refused below the limit of its queue](bugs/promise-queue-counts-gaps.md)
 - [The value of a promise argument changed its meaning](bugs/promised-arguments.md)
 - [A promise argument lost a field that moved to a nested struct](bugs/promised-field-moved.md)
 - [A proof runs before a join after a leader change](bugs/proof-before-join-after-failover.md)

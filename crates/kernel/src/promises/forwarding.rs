@@ -30,6 +30,14 @@ const MAX_UNINDEXED_MESSAGE_COUNT: u64 = 16;
 /// A message that would join a backlog first forwards this many, so no sender can make one grow.
 const FORWARDED_COUNT_PER_SEND: usize = 2;
 const REMOVAL_PAGE_LENGTH: usize = 128;
+const COUNT_PAGE_LENGTH: u64 = 128;
+
+/// A queue has `message_count` messages before the index `end`.
+#[derive(Default)]
+struct CountedPrefix {
+    end: u64,
+    message_count: u64,
+}
 
 /// Volatile: a new leader derives it from the queued settlements.
 #[derive(Default)]
@@ -40,6 +48,8 @@ pub struct Forwarding {
     message_ends: FxHashMap<(Sender, PromiseId), u64>,
     /// How many elements of a backlog forward to each component. `None` may be any. No count is 0.
     target_counts: FxHashMap<(Sender, Option<ComponentId>), usize>,
+    /// What [`Kernel::count_queued_messages`] has read of each queue. No count is 0.
+    counted_prefixes: FxHashMap<PromiseId, CountedPrefix>,
     /// The index up to which a sender's messages have been removed from the queue of an unsettled promise.
     removal_cursors: FxHashMap<(Sender, PromiseId), u64>,
 }
@@ -221,6 +231,14 @@ impl Kernel {
     fn record_removed_message(&mut self, promise: PromiseId, index: u64, message: &Message) {
         self.remove_charge(get_message_charge(message));
         self.store.count_copy(message.arguments.estimate_size());
+        if let Some(prefix) = self.forwarding.counted_prefixes.get_mut(&promise)
+            && index < prefix.end
+        {
+            prefix.message_count -= 1;
+            if prefix.message_count == 0 {
+                self.forwarding.counted_prefixes.remove(&promise);
+            }
+        }
         let mut messages = self.store.get_promise(promise).messages.clone();
         let is_indexed = messages.end > MAX_UNINDEXED_MESSAGE_COUNT;
         if index == messages.start {
@@ -235,6 +253,27 @@ impl Kernel {
         {
             ends.remove(&message.sender);
         }
+    }
+
+    /// Counts the messages of `promise`, without the gaps, up to `max_count`. A leader reads each message once at most.
+    pub(crate) fn count_queued_messages(&mut self, promise: PromiseId, max_count: u64) -> u64 {
+        let messages = self.store.get_promise(promise).messages.clone();
+        let mut prefix = self.forwarding.counted_prefixes.remove(&promise).unwrap_or_default();
+        let start = messages.start.max(prefix.end);
+        let mut range =
+            KeyRange::from_bounds::<PipelinedKey>((promise, start), (promise, messages.end));
+        while prefix.message_count < max_count && !range.is_empty() {
+            let page_length = COUNT_PAGE_LENGTH.min(max_count - prefix.message_count) as usize;
+            for (key, _) in self.store.scan_page::<PipelinedKey>(&mut range, page_length) {
+                prefix.end = key.1 + 1;
+                prefix.message_count += 1;
+            }
+        }
+        let message_count = prefix.message_count;
+        if message_count > 0 {
+            self.forwarding.counted_prefixes.insert(promise, prefix);
+        }
+        message_count
     }
 
     /// The first of `indexes` at which `promise` has a message, or else their end.

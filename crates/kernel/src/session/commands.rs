@@ -439,11 +439,13 @@ impl Kernel {
     /// and a retryable refusal would then block every later command of the session.
     fn check_promise_queue(&mut self, promise: PromiseId) -> Result<(), String> {
         let row = self.store.get_promise(promise);
-        if row.outcome.is_some() {
+        let max_length = self.config.max_promise_queue_length;
+        // The bounds include the gaps that moves and exits leave.
+        if row.outcome.is_some() || row.messages.end - row.messages.start < max_length {
             return Ok(());
         }
-        let length = row.messages.end - row.messages.start + 1;
-        check_limit("promise_queue_length", length, self.config.max_promise_queue_length)
+        let length = self.count_queued_messages(promise, max_length) + 1;
+        check_limit("promise_queue_length", length, max_length)
     }
 
     /// Fills in `result`, and returns the message that is left to send.
