@@ -514,7 +514,7 @@ paths:
       summary: Revoke a token, and wait up to 35 s until no shard accepts it
       responses:
         "200":
-          description: No shard accepts the token.
+          description: No shard accepts the token. If it is the caller's own, only this node is known to refuse it.
           content:
             application/json:
               schema:

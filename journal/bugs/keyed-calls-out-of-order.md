@@ -29,3 +29,7 @@ kernels. Both failed with the kernel's check disabled. `keyed_calls_to_one_targe
 
 **Cost.** Two fields in the protocol, and about 1 MiB for each leader. A session whose name has been in another shard, or that sends keyed calls to a promise, makes one of them at a time.
 A session with manual cleanup waits for an acknowledgement wherever a numbered command follows a keyed one. Clients of 0.4 keep their behaviour.
+
+**Regression,** found by reading. A keyed call that followed a refusal got a definite `PredecessorRefused`, although only its target's shard could tell whether the key had run in another session.
+If the target is in another shard, the stored refusal is now answered with `UncheckedKey`, whose outcome is unknown. Reading it starts a new chain, as before.
+The test is `keyed_repeat_behind_a_refusal_does_not_deny_that_its_key_has_run`, which was not run without the fix. The random test of chains now accepts that error, for keyed calls to another shard only.

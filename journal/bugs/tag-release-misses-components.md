@@ -13,3 +13,7 @@ own module upgrades it instead. A rollback that has moved the tag back restores 
 the five scripts that they replace fail on 0.4.
 
 **Cost.** From a tag's third module on, each search also lists all components with the plan's labels, and all rollouts.
+
+**Regression.** A model acting as tester repeated a finished rollback after its module had been released again, which downgraded that release with exit code 0. The wider rule applied for as long as
+the tag had its previous module. It now applies to the rollback that moves the tag. A repetition restores only the incarnations that this one has listed, so it still retries their failures, and needs no clock.
+It misses those in a shard that the first never searched; the next release lists them. `releases/repeated_rollback_undoes_later_release` failed before, also with `--canary`.

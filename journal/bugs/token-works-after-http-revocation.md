@@ -12,3 +12,7 @@ or the check fails, the answer is 503: a program would not read a warning.
 **Test.** `operations/token_works_after_http_revocation`, also with `--delay`. Both fail on 0.4.
 
 **Cost.** A connection to each node, and 35 s while one is down.
+
+**Regression.** A model acting as tester got 503 for ever when a token revoked itself, and from a node behind NAT, which cannot reach its own client address. The node now reads its own map.
+The caller's own token cannot ask the others, so the answer is 200 once this node has the revocation, with all others as `unconfirmed_nodes`. The command has the same limit.
+`releases/http_revocation_of_own_token` and `releases/http_revocation_behind_nat` failed before.

@@ -3,8 +3,8 @@
 """The ID of an ended HTTP session must answer a fetch of an unexpired key.
 
 With `--rotate-twice` the session has a key, and the fetch uses its second ID after the third was issued. Otherwise it
-has none, so `DELETE` frees its results: then the fetch, and a repeat in a new session, must be refused with an unknown
-outcome. The control closes it with `session close`, or rotates once.
+has none, and `DELETE` ends it: then a repeat in a new session must also get a `conflict` with an unknown outcome.
+The control closes it with `session close`, or rotates once.
 """
 
 import asyncio
@@ -54,9 +54,9 @@ async def scenario():
             bank = (await get_result(f"sessions/{session}/import/bank"))["$ref"]
             path = f"sessions/{session}/references/{bank}/call/record"
             _, repeat = await cluster.send_request(path, {"tag": "again"}, key="invoice-17", token=tokens[-1]["token"])
-            is_unknown = all(response.get("error", {}).get("outcome_unknown") for response in (body, repeat))
-            log = await cluster.read_log("bank")
-            return [] if is_unknown and len(log) == 2 else [f"{body=} {repeat=} {log=}"]
+            error, log = repeat.get("error", {}), await cluster.read_log("bank")
+            if error.get("kind") != "conflict" or not error.get("outcome_unknown") or len(log) != 2:
+                return [f"{repeat=} {log=}"]
         return [f"the fetch of a key that ran returned status={status}: {body}"] if status != 200 else []
 
 

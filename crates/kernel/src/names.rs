@@ -97,6 +97,8 @@ pub struct NameAllocator {
     needs_new_epoch: bool,
     /// A copy of the table `name_origins`.
     origins: FxHashMap<HolderId, NameOrigin>,
+    /// Only a [fork](Self::fork) has this, the last serial of its collections.
+    collection_serial: Option<u64>,
 }
 
 impl NameAllocator {
@@ -174,6 +176,10 @@ impl NameAllocator {
             self.max_evicted_serial = serials.fold(self.max_evicted_serial, u64::max);
         }
         let serial = self.serials.entry(holder).or_insert(self.max_evicted_serial);
+        let serial = match (&mut self.collection_serial, kind) {
+            (Some(collection_serial), NameKind::Collection) => collection_serial,
+            _ => serial,
+        };
         *serial += 1;
         assert!(self.epoch != 0 && *serial < 1 << SERIAL_BITS, "no committed epoch has names left");
         self.needs_new_epoch |= *serial >= RENEWAL_SERIAL;
@@ -181,13 +187,16 @@ impl NameAllocator {
         compose_name(kind, lifetime, self.get_name_epoch(holder), serial)
     }
 
-    /// An allocator that issues `holder` the names that this one would, for a transaction that never commits.
+    /// An allocator of new names for `holder`, in a transaction that never commits. It counts collections separately,
+    /// so that a version which creates one for an added field is issued the same other names.
     pub fn fork(&self, holder: HolderId) -> Self {
         let serials =
             self.serials.get(&holder).map(|serial| (holder, *serial)).into_iter().collect();
         let origins =
             self.origins.get(&holder).map(|origin| (holder, *origin)).into_iter().collect();
-        Self { serials, origins, ..*self }
+        let collection_serial =
+            Some(*self.serials.get(&holder).unwrap_or(&self.max_evicted_serial));
+        Self { serials, origins, collection_serial, ..*self }
     }
 
     /// False for a name that is certainly forged.

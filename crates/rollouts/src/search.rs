@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use vatwork_abi::ModuleHash;
+use vatwork_abi::{Incarnation, ModuleHash};
 use vatwork_client::{Error, Result};
 use vatwork_types::{
     ComponentId, ShardId,
@@ -59,6 +59,23 @@ impl SearchResult {
     }
 }
 
+/// The incarnations on its source's module that a rollback restores, whichever upgrade has begun them.
+enum RestorationScope {
+    /// The rollback has moved the tag back.
+    All,
+    /// Those that the rollback that moved the tag back has found. Any other belongs to a later upgrade.
+    Incarnations(HashSet<(ComponentId, Incarnation)>),
+}
+
+impl RestorationScope {
+    fn has_incarnation(&self, component: ComponentId, incarnation: Incarnation) -> bool {
+        match self {
+            Self::All => true,
+            Self::Incarnations(incarnations) => incarnations.contains(&(component, incarnation)),
+        }
+    }
+}
+
 impl Search<'_> {
     /// Leaves out the `known_targets`.
     pub async fn find_targets(mut self, known_targets: &[TargetStatus]) -> Result<SearchResult> {
@@ -77,9 +94,11 @@ impl Search<'_> {
         }
         if let Some(source) = plan.rollback_of {
             let source = self.shards.operator.get_rollout(source).await?;
-            self.add_rollback_targets(&source, &map.module_tags, &known, &mut result).await?;
+            let scope = &self.load_restoration_scope(&source, &map.module_tags).await?;
+            self.add_rollback_targets(&source, scope, &known, &mut result).await?;
             known.extend(result.targets.iter().map(|status| status.target.component));
-            self.add_tagged_components(&source, &map.module_tags, &known, &mut result).await?;
+            self.add_tagged_components(&source, &map.module_tags, scope, &known, &mut result)
+                .await?;
         }
         result.targets = interleave_shards(result.targets);
         Ok(result)
@@ -211,15 +230,37 @@ impl Search<'_> {
             .collect()
     }
 
+    async fn load_restoration_scope(
+        &self,
+        source: &Rollout,
+        tags: &BTreeMap<String, ModuleHash>,
+    ) -> Result<RestorationScope> {
+        let (operator, mut incarnations) = (&self.shards.operator, HashSet::new());
+        if is_tag_restored(source, tags) {
+            if self.rollout.tag_move.is_some() {
+                return Ok(RestorationScope::All);
+            }
+            for other in operator.list_rollouts().await? {
+                if other.plan.rollback_of == Some(source.id) && other.tag_move.is_some() {
+                    for TargetStatus { target, .. } in
+                        operator.list_rollout_targets(other.id).await?
+                    {
+                        incarnations.insert((target.component, target.previous_incarnation));
+                    }
+                }
+            }
+        }
+        Ok(RestorationScope::Incarnations(incarnations))
+    }
+
     /// Adds what `source`, which has ended, has upgraded.
     async fn add_rollback_targets(
         &self,
         source: &Rollout,
-        tags: &BTreeMap<String, ModuleHash>,
+        scope: &RestorationScope,
         known: &HashSet<ComponentId>,
         result: &mut SearchResult,
     ) -> Result<()> {
-        let is_tag_restored = is_tag_restored(source, tags);
         let mut candidates = self.shards.operator.list_rollout_targets(source.id).await?;
         candidates.retain(|TargetStatus { target, outcome }| {
             !matches!(outcome, Some(TargetOutcome::Skipped { .. }))
@@ -236,9 +277,7 @@ impl Search<'_> {
             let component = status.target.component;
             match states.get(&component).filter(|_| !uncancelled.contains(&component)) {
                 Some(state) => result.targets.extend(
-                    state
-                        .as_ref()
-                        .and_then(|state| plan_rollback(source, is_tag_restored, status, state)),
+                    state.as_ref().and_then(|state| plan_rollback(source, scope, status, state)),
                 ),
                 None if status.outcome.is_some() || source.progress.has_unrecorded_requests => {
                     result.silent_shards.insert(component.shard);
@@ -292,6 +331,7 @@ impl Search<'_> {
         &self,
         source: &Rollout,
         tags: &BTreeMap<String, ModuleHash>,
+        scope: &RestorationScope,
         known: &HashSet<ComponentId>,
         result: &mut SearchResult,
     ) -> Result<()> {
@@ -307,7 +347,10 @@ impl Search<'_> {
         let spawns = summaries.iter().filter(|summary| summary.incarnation == 1);
         let start_times = self.query_start_times(spawns, result).await;
         let (operator, mut members) = (&self.shards.operator, HashSet::new());
-        if is_tag_restored(source, tags) && !summaries.is_empty() {
+        let is_in_scope = |summary: &ComponentSummary| {
+            scope.has_incarnation(summary.component, summary.incarnation)
+        };
+        if summaries.iter().any(is_in_scope) {
             members = TagHistory::load(operator, source)
                 .await?
                 .find_members(operator, &summaries)
@@ -315,7 +358,7 @@ impl Search<'_> {
         }
         summaries.retain(|summary| {
             start_times.get(&summary.component) > Some(&source.creation_unix_time_us)
-                || members.contains(&summary.component)
+                || (members.contains(&summary.component) && is_in_scope(summary))
         });
         let targets = summaries.iter().map(|summary| create_target(summary, previous_module));
         result.targets.extend(targets.map(|target| TargetStatus { target, outcome: None }));
@@ -327,8 +370,7 @@ fn get_tagged_module(rollout: &Rollout, tags: &BTreeMap<String, ModuleHash>) -> 
     tags.get(rollout.plan.tag.as_ref()?).copied()
 }
 
-/// Whether `source` has moved its tag, and the tag has its previous module again. None of its components may then
-/// stay on the module of `source`, whichever upgrade has given it that.
+/// Whether `source` has moved its tag, and the tag has its previous module again.
 fn is_tag_restored(source: &Rollout, tags: &BTreeMap<String, ModuleHash>) -> bool {
     source.tag_move.is_some_and(|TagMove { previous_module, module }| {
         previous_module != module && get_tagged_module(source, tags) == Some(previous_module)
@@ -343,7 +385,7 @@ fn create_target(summary: &ComponentSummary, module: ModuleHash) -> Target {
 /// `None` if there is nothing to undo.
 fn plan_rollback(
     source: &Rollout,
-    is_tag_restored: bool,
+    scope: &RestorationScope,
     status: &TargetStatus,
     state: &TargetState,
 ) -> Option<TargetStatus> {
@@ -353,7 +395,9 @@ fn plan_rollback(
     let cause = if !state.is_live || (!is_latest && state.module == previous_module) {
         return None;
     } else if is_upgraded_by(&source.get_upgrade_key(), status, state) {
-        let is_due = is_latest || (is_tag_restored && state.module == status.target.module);
+        let is_due = is_latest
+            || (state.module == status.target.module
+                && scope.has_incarnation(component, state.incarnation));
         (!is_due).then(|| format!("another request has upgraded it since rollout {id}"))
     } else if may_be_requested && is_latest && find_upgrade(&status.target, state).is_some() {
         Some(format!(

@@ -237,7 +237,7 @@ async fn wait_for_revocation(operator: &Operator, map: &ClusterMap) {
         eprintln!("Waiting {LEASE_WAIT_DURATION:?} for the leases of nodes {}", format_list(nodes));
     };
     let RevocationStatus { unconfirmed_nodes, is_enforced } =
-        operator.wait_for_revocation(map, report_lease_wait).await;
+        operator.wait_for_revocation(map, None, report_lease_wait).await;
     let effect = if is_enforced { "the token for their status and metrics" } else { "the token" };
     if !unconfirmed_nodes.is_empty() {
         let nodes = format_list(unconfirmed_nodes);

@@ -109,13 +109,16 @@ impl Operator {
     }
 
     /// Returns once each node has `map`, which follows a revocation, or can no longer hold a lease from before it.
-    /// `report_lease_wait` gets the nodes whose leases it is about to wait for.
+    /// It does not ask `confirmed_node`. `report_lease_wait` gets the nodes whose leases it is about to wait for.
     pub async fn wait_for_revocation(
         &self,
         map: &ClusterMap,
+        confirmed_node: Option<NodeId>,
         report_lease_wait: impl FnOnce(&BTreeSet<NodeId>),
     ) -> RevocationStatus {
-        let mut nodes = self.wait_for_map_propagation(map, REVOCATION_TIMEOUT).await;
+        let mut asked_map = map.clone();
+        asked_map.nodes.retain(|&node, _| Some(node) != confirmed_node);
+        let mut nodes = self.wait_for_map_propagation(&asked_map, REVOCATION_TIMEOUT).await;
         let can_renew_leases = map.can_renew_leases(&nodes);
         if !nodes.is_empty() {
             report_lease_wait(&nodes);
@@ -123,7 +126,7 @@ impl Operator {
         let deadline = Instant::now() + LEASE_WAIT_DURATION;
         while !nodes.is_empty() && Instant::now() < deadline {
             sleep(LEASE_POLL_INTERVAL).await;
-            nodes = &nodes & &self.wait_for_map_propagation(map, LEASE_POLL_INTERVAL).await;
+            nodes = &nodes & &self.wait_for_map_propagation(&asked_map, LEASE_POLL_INTERVAL).await;
         }
         RevocationStatus {
             is_enforced: nodes.is_empty() || !can_renew_leases,

@@ -1,7 +1,7 @@
 //! Operators' routes: state, queues, resumption, moves, traces, tokens and the audit log. Each is one method of the Rust
 //! client, which runs with the caller's token.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
@@ -17,7 +17,11 @@ use serde_json::json;
 use vatwork_abi::services::{MoveArguments, SkipArguments};
 use vatwork_api::token::generate_token;
 use vatwork_client::{Client, ClientConfig, Error, Operator, RevocationStatus};
-use vatwork_types::{TokenId, TraceId, cluster_map::Grant, control::ClientChoice};
+use vatwork_types::{
+    TokenId, TraceId,
+    cluster_map::{ClusterMap, Grant},
+    control::ClientChoice,
+};
 
 use super::{
     ApiError,
@@ -25,8 +29,9 @@ use super::{
 };
 use crate::{Gateway, authentication::parse_bearer_token};
 
-/// How long the answer with a new token waits until this node's map has it.
+/// How long a request waits until this node's map has a new token, or a revocation.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
+const MAP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) fn build_routes() -> Router<Gateway> {
     Router::new()
@@ -177,9 +182,12 @@ async fn create_token(Head(context, ()): Head<()>, body: Bytes) -> ApiResult {
     Ok(Json(json!({"id": token.id, "label": label, "token": token.text})).into_response())
 }
 
-/// Succeeds only once no shard accepts the token.
+/// Succeeds only once no shard accepts the token, unless it is the caller's.
 async fn revoke_token(Head(context, token): Head<u64>, headers: HeaderMap) -> ApiResult {
     let operator = create_operator(&context).await?;
+    if context.caller.principal.token == TokenId(token) {
+        return revoke_own_token(&context.gateway, &operator, TokenId(token)).await;
+    }
     operator.revoke_token(TokenId(token)).await?;
     let cause = match wait_for_revocation(&context.gateway, &operator, &headers).await {
         Ok(RevocationStatus { unconfirmed_nodes, is_enforced: true }) => {
@@ -198,19 +206,64 @@ async fn revoke_token(Head(context, token): Head<u64>, headers: HeaderMap) -> Ap
         .with_unknown_outcome(true))
 }
 
-/// Asks every node at its client address, with the caller's token from `headers`.
+/// The other nodes cannot be asked with the revoked `token`, so they stay unconfirmed.
+async fn revoke_own_token(gateway: &Gateway, operator: &Operator, token: TokenId) -> ApiResult {
+    // The revocation can end this request before its response arrives.
+    let result = operator.revoke_token(token).await;
+    let timeout = if result.is_ok() { PROPAGATION_TIMEOUT } else { Duration::ZERO };
+    let Some(map) =
+        wait_for_local_map(gateway, timeout, |map| map.revoked_tokens.contains(&token)).await
+    else {
+        result?;
+        let message = format!(
+            "token={token} is revoked, but this node accepts it until it reaches the cluster"
+        );
+        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+            .with_unknown_outcome(true));
+    };
+    let nodes = Vec::from_iter(map.nodes.keys().filter(|&&node| node != gateway.0.node));
+    Ok(Json(json!({"id": token, "unconfirmed_nodes": nodes})).into_response())
+}
+
+/// `None` if this node's map still fails `predicate` after `timeout`.
+async fn wait_for_local_map(
+    gateway: &Gateway,
+    timeout: Duration,
+    predicate: impl Fn(&ClusterMap) -> bool,
+) -> Option<Arc<ClusterMap>> {
+    let deadline = tokio::time::Instant::now() + timeout;
+    loop {
+        let map = gateway.0.tables.lock().map.clone().filter(|map| predicate(map));
+        if map.is_some() || tokio::time::Instant::now() >= deadline {
+            return map;
+        }
+        tokio::time::sleep(MAP_POLL_INTERVAL).await;
+    }
+}
+
+/// Asks the other nodes at their client addresses, with the caller's token from `headers`. Behind NAT, this node
+/// cannot reach its own.
 async fn wait_for_revocation(
     gateway: &Gateway,
     local_operator: &Operator,
     headers: &HeaderMap,
 ) -> Result<RevocationStatus, Error> {
     let map = local_operator.get_committed_cluster_map().await?;
+    let local_map =
+        wait_for_local_map(gateway, PROPAGATION_TIMEOUT, |local| local.version >= map.version)
+            .await;
+    let confirmed_node = local_map.map(|_| gateway.0.node);
+    if map.nodes.keys().all(|&node| Some(node) == confirmed_node) {
+        return Ok(RevocationStatus { unconfirmed_nodes: BTreeSet::new(), is_enforced: true });
+    }
     let config = ClientConfig {
         endpoints: map.nodes.values().map(|node| node.client_address.clone()).collect(),
         token: parse_bearer_token(headers)?.to_owned(),
         ca_certificate: gateway.0.ca_certificate.clone(),
     };
-    Ok(Operator::new(&Client::connect(&config).await?).wait_for_revocation(&map, |_| {}).await)
+    Ok(Operator::new(&Client::connect(&config).await?)
+        .wait_for_revocation(&map, confirmed_node, |_| {})
+        .await)
 }
 
 /// The local client reaches no other node.

@@ -1,7 +1,7 @@
 //! Runs a sample of a component's events on another module too, just before their delivery, and counts the differences.
 //!
 //! Invariant: a sample changes nothing. Both modules run in transactions that are dropped, each with its own fork of
-//! the name allocator. So they are issued the same names, which the real delivery is then issued as well.
+//! the name allocator. So they are issued the same names, and the real delivery's do not change.
 
 use std::{rc::Rc, time::Duration};
 
@@ -171,17 +171,25 @@ impl Kernel {
         let (old_trial, finding) = old_trial.zip(finding)?;
         let (new_trial, _) =
             self.run_trial(component, lane, &new_module, new_version, owners, MAX_SLICE_COUNT);
+        let mut has_uncompared_state = false;
         let outcome = match (old_trial, new_trial) {
             (_, None) => ShadowOutcome::TooSlow,
             (Ok(old), Some(Ok(new))) if old.results != new.results => ShadowOutcome::OtherResult,
             (Ok(old), Some(Ok(new))) if old.messages != new.messages => {
                 ShadowOutcome::OtherMessages
             }
-            (Ok(old), Some(Ok(new))) if old.writes != new.writes => ShadowOutcome::OtherState,
-            (Ok(old), Some(Ok(new))) if old.changed_type_writes != new.changed_type_writes => {
-                ShadowOutcome::UncomparedState
+            // Only a changed type can have gained or lost a collection.
+            (Ok(old), Some(Ok(new)))
+                if old.writes != new.writes
+                    && (owners.is_empty() || !old.has_shifted_collection_names(&new)) =>
+            {
+                ShadowOutcome::OtherState
             }
-            (Ok(_), Some(Ok(_))) => ShadowOutcome::Same,
+            (Ok(old), Some(Ok(new))) => {
+                has_uncompared_state =
+                    old.writes != new.writes || old.changed_type_writes != new.changed_type_writes;
+                ShadowOutcome::Same
+            }
             (Err(_), Some(Ok(_))) => ShadowOutcome::NewSuccess,
             // A trap's message holds a position in the source.
             (Err(old), Some(Err(new)))
@@ -193,7 +201,7 @@ impl Kernel {
             (Ok(_), Some(Err(_))) => ShadowOutcome::NewError,
             (Err(_), Some(Err(_))) => ShadowOutcome::OtherError,
         };
-        Some(ShadowFinding { outcome, ..finding })
+        Some(ShadowFinding { outcome, has_uncompared_state, ..finding })
     }
 
     /// The trial is `None` if it needs more than `slice_count`. The finding names the event, if the module accepts it.
@@ -226,6 +234,7 @@ impl Kernel {
             count: 1,
             component: self.get_component_id(component),
             trace: transaction.get_trace_id(),
+            has_uncompared_state: false,
         });
         let mut execution = match input {
             Ok(input) => module.begin_execution(input, limits),

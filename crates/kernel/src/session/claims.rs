@@ -18,6 +18,7 @@ use vatwork_types::{
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use super::gaps::{PREDECESSOR_REFUSAL, UNCHECKED_PREDECESSOR_REFUSAL};
 use crate::{
     Kernel,
     delivery::routing::create_failure,
@@ -86,6 +87,14 @@ pub(super) fn qualify_refusal(claim: Option<NewClaim>, error: RequestError) -> R
             RequestError::UncheckedKey { message }
         }
         error => error,
+    }
+}
+
+/// The stored text for a command with `claim` that follows a refusal.
+pub(super) fn describe_predecessor_refusal(claim: Option<NewClaim>) -> &'static str {
+    match claim.is_some_and(|claim| claim.has_transit) {
+        true => UNCHECKED_PREDECESSOR_REFUSAL,
+        false => PREDECESSOR_REFUSAL,
     }
 }
 

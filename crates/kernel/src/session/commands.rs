@@ -19,9 +19,9 @@ use vatwork_types::{
 use self::fingerprint::is_same_command;
 use super::{
     RequestContext,
-    claims::{find_repeatable_key, qualify_refusal},
+    claims::{describe_predecessor_refusal, find_repeatable_key, qualify_refusal},
     create_invalid_error,
-    gaps::{ChainedMessage, PREDECESSOR_REFUSAL},
+    gaps::ChainedMessage,
     results::create_stale_target_error,
 };
 use crate::{
@@ -151,7 +151,9 @@ impl Kernel {
             .map(|(key, message)| self.check_message_key(message, key, options))
             .transpose()?;
         if options.follows_refusal {
-            action = Action::Refuse(CommandState::Invalid(PREDECESSOR_REFUSAL.to_owned()));
+            action = Action::Refuse(CommandState::Invalid(
+                describe_predecessor_refusal(claim).to_owned(),
+            ));
         }
         let action = (self.apply_quotas(session, &id, chained, action))
             .map_err(|error| qualify_refusal(claim, error))?;

@@ -28,6 +28,9 @@ const RESERVED_UNHELD_GAP_COUNT: u64 = 1024;
 /// A `PredecessorRefused` that no gap answers is stored as an invalid command with this text, which leaves its key
 /// free. Stored rows depend on the text, so it must never change.
 pub(super) const PREDECESSOR_REFUSAL: &str = "an earlier message to the target was refused";
+/// The same for a message whose key only another shard could look up. It is answered with `UncheckedKey`.
+pub(super) const UNCHECKED_PREDECESSOR_REFUSAL: &str =
+    "the message was not sent, because an earlier one to its target was refused";
 
 /// The first refused message of a chain. A later chain's replaces it, and is admitted behind all of this one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

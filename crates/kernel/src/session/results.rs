@@ -9,7 +9,10 @@ use vatwork_types::{
     session::{CommandId, is_sessionless_key},
 };
 
-use super::{create_invalid_error, gaps::PREDECESSOR_REFUSAL};
+use super::{
+    create_invalid_error,
+    gaps::{PREDECESSOR_REFUSAL, UNCHECKED_PREDECESSOR_REFUSAL},
+};
 use crate::{
     Kernel,
     identity::{HolderId, Identity, PromiseId, map_outcome},
@@ -224,6 +227,9 @@ impl Kernel {
             }
             CommandState::Invalid(message) if message == PREDECESSOR_REFUSAL => {
                 Some(Response::Refused(RequestError::PredecessorRefused))
+            }
+            CommandState::Invalid(message) if message == UNCHECKED_PREDECESSOR_REFUSAL => {
+                Some(Response::Refused(RequestError::UncheckedKey { message: message.clone() }))
             }
             CommandState::Invalid(message) => {
                 Some(Response::Refused(create_invalid_error(message.clone())))

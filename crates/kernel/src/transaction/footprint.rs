@@ -24,6 +24,15 @@ pub struct Footprint {
     pub writes: Writes,
     /// Those of the other types.
     pub changed_type_writes: Writes,
+    new_collection_count: usize,
+}
+
+impl Footprint {
+    /// Whether a collection that both transactions create can have another name in each.
+    pub fn has_shifted_collection_names(&self, other: &Self) -> bool {
+        let counts = [self.new_collection_count, other.new_collection_count];
+        counts[0] != counts[1] && !counts.contains(&0)
+    }
 }
 
 impl Transaction {
@@ -80,6 +89,8 @@ impl Transaction {
                 add_write((*name, Some(key.clone())), schema, record.as_ref());
             }
         }
+        footprint.new_collection_count =
+            changes.collections.values().filter(|collection| collection.is_new).count();
         footprint
     }
 }

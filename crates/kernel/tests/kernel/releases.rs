@@ -131,12 +131,13 @@ fn spawn_with_a_tag_needs_neither_the_control_group_nor_another_shard() {
     assert_eq!(client.inspect_owner(root).summary.module, module);
 }
 
-/// Runs `methods` in one burst, and returns the findings for a module whose `change_event` precedes the service.
+/// Runs `methods` in one burst, and returns the findings for a module whose `change_event` precedes the service: each
+/// one's method, outcome and `has_uncompared_state`.
 fn shadow_burst(
     manifest: Manifest,
     change_event: fn(&mut Guest, &mut Event) -> GuestResult<()>,
     methods: &[(&str, u64)],
-) -> Vec<(String, ShadowOutcome)> {
+) -> Vec<(String, ShadowOutcome, bool)> {
     let mut client = Client::new(2);
     let component = client.spawn_service(2);
     let module = client.engine.register_module(manifest, move |guest, mut event| {
@@ -155,7 +156,9 @@ fn shadow_burst(
     }
     let findings = list_findings(&mut client, component.root, module).into_iter();
     let get_name = |method: &str| method.rsplit('.').next().unwrap().to_owned();
-    findings.map(|finding| (get_name(&finding.method), finding.outcome)).collect()
+    findings
+        .map(|finding| (get_name(&finding.method), finding.outcome, finding.has_uncompared_state))
+        .collect()
 }
 
 /// Makes `add` store another total than it returns.
@@ -183,10 +186,10 @@ fn shadow_run_compares_the_stored_values_of_each_unchanged_type() {
     for (manifest, expected) in [
         (added_method, ShadowOutcome::OtherState),
         (changed_handler, ShadowOutcome::OtherState),
-        (create_service_manifest(2), ShadowOutcome::UncomparedState),
+        (create_service_manifest(2), ShadowOutcome::Same),
     ] {
         let findings = shadow_burst(manifest, store_wrong_total, &[("add", 3)]);
-        assert_eq!(findings, [("add".to_owned(), expected)]);
+        assert_eq!(findings, [("add".to_owned(), expected, expected == ShadowOutcome::Same)]);
     }
 }
 
@@ -208,9 +211,20 @@ fn shadow_run_compares_timers_and_their_contexts() {
     };
     let calls = [("set_timers", 5_000_000)];
     let findings = shadow_burst(create_service_manifest(1), change_delay, &calls);
-    assert_eq!(findings, [("set_timers".to_owned(), ShadowOutcome::OtherMessages)]);
+    assert_eq!(findings, [("set_timers".to_owned(), ShadowOutcome::OtherMessages, false)]);
     let findings = shadow_burst(create_service_manifest(1), change_context, &calls);
-    assert_eq!(findings, [("set_timers".to_owned(), ShadowOutcome::OtherState)]);
+    assert_eq!(findings, [("set_timers".to_owned(), ShadowOutcome::OtherState, false)]);
+}
+
+#[test]
+fn shadow_run_compares_contexts_although_the_new_version_creates_another_collection() {
+    let create_collection = |guest: &mut Guest, _: &mut Event| {
+        let durability = Durability::Durable;
+        guest.obtain_name(Syscall::CreateCollection { durability, schema: None }).map(drop)
+    };
+    let calls = [("set_timers", 5_000_000)];
+    let findings = shadow_burst(create_service_manifest(1), create_collection, &calls);
+    assert_eq!(findings, [("set_timers".to_owned(), ShadowOutcome::Same, false)]);
 }
 
 #[test]
@@ -221,7 +235,7 @@ fn shadow_run_samples_a_method_that_follows_an_expensive_sample() {
     };
     let findings =
         shadow_burst(create_service_manifest(1), change_event, &[("echo", 1), ("add", 3)]);
-    assert_eq!(findings[0], ("add".to_owned(), ShadowOutcome::OtherState));
+    assert_eq!(findings[0], ("add".to_owned(), ShadowOutcome::OtherState, false));
 }
 
 #[test]

@@ -13,16 +13,38 @@ pub struct ShadowFinding {
     /// This and `trace` identify the first such event.
     pub component: ComponentId,
     pub trace: TraceId,
+    /// With `Same`: stored values differ that the upgrade's changed types prevent from being compared. This is no
+    /// outcome, because clients of release 0.4 refuse an unknown one.
+    #[serde(default)]
+    pub has_uncompared_state: bool,
 }
 
 impl ShadowFinding {
     pub fn from_unsampled_component(component: ComponentId) -> Self {
         let (method, outcome) = (String::new(), ShadowOutcome::NotSampled);
-        Self { method, outcome, count: 1, component, trace: TraceId(0) }
+        Self {
+            method,
+            outcome,
+            count: 1,
+            component,
+            trace: TraceId(0),
+            has_uncompared_state: false,
+        }
     }
 
     pub fn is_same_kind(&self, other: &Self) -> bool {
-        (&self.method, self.outcome) == (&other.method, other.outcome)
+        self.get_sort_key() == other.get_sort_key()
+    }
+
+    fn get_sort_key(&self) -> (ShadowOutcome, bool, &str) {
+        (self.outcome, !self.has_uncompared_state, &self.method)
+    }
+
+    pub fn get_description(&self) -> &'static str {
+        match self.has_uncompared_state {
+            true => "same, but stores a changed type, which is not compared",
+            false => self.outcome.get_description(),
+        }
     }
 
     /// Beyond `max_count` kinds of findings, a difference replaces one without a difference.
@@ -31,9 +53,7 @@ impl ShadowFinding {
             finding.count += self.count;
         } else {
             findings.push(self);
-            findings.sort_by(|first, second| {
-                (first.outcome, &first.method).cmp(&(second.outcome, &second.method))
-            });
+            findings.sort_by(|first, second| first.get_sort_key().cmp(&second.get_sort_key()));
             findings.truncate(max_count);
         }
     }
@@ -56,14 +76,12 @@ pub enum ShadowOutcome {
     TooSlow,
     /// The component's events were not sampled for a part of the run.
     NotSampled,
-    /// It differs only in stored values whose types the upgrade changes, which cannot be compared.
-    UncomparedState,
     Same,
 }
 
 impl ShadowOutcome {
     pub fn is_difference(self) -> bool {
-        !matches!(self, Self::NotSampled | Self::UncomparedState | Self::Same)
+        !matches!(self, Self::NotSampled | Self::Same)
     }
 
     pub fn get_description(self) -> &'static str {
@@ -77,7 +95,6 @@ impl ShadowOutcome {
             Self::OtherState => "stores other values",
             Self::TooSlow => "takes over 8 times as long",
             Self::NotSampled => "was not sampled throughout",
-            Self::UncomparedState => "same, but stores a changed type, which is not compared",
             Self::Same => "same",
         }
     }

@@ -143,8 +143,10 @@ pub fn print_preview(preview: &RolloutPreview, output: &OutputOptions) -> Result
         if !preview.shadow_findings.is_empty() {
             text.add_header(&["METHOD", "SAMPLES", "NEW VERSION", "FIRST IN", "TRACE"]);
         }
-        for ShadowFinding { method, count, outcome, component, trace } in &preview.shadow_findings {
-            text.add_row(&[method, count, &outcome.get_description(), component, trace]);
+        for finding @ ShadowFinding { method, count, component, trace, .. } in
+            &preview.shadow_findings
+        {
+            text.add_row(&[method, count, &finding.get_description(), component, trace]);
         }
         describe_causes(text, "NOT UPGRADED", &preview.failures, preview.failure_count as usize);
     })

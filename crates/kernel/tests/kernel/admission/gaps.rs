@@ -46,6 +46,8 @@ fn submit_call(
 /// The calls to one target, which the program reads in order.
 #[derive(Default)]
 struct History {
+    /// The target is in another shard than the session.
+    is_remote: bool,
     unread_calls: VecDeque<Call>,
     read_count: usize,
     run_count: u64,
@@ -71,8 +73,12 @@ impl History {
             Err(error) => {
                 // The client cannot tell whether the shard has stored a resent key's refusal.
                 let may_be_unknown = call.has_key && call.defect == Some(Defect::UnknownName);
-                assert!(may_be_unknown || !error.is_outcome_unknown(), "{error}");
-                if matches!(error, Error::Refused(RequestError::PredecessorRefused)) {
+                let is_unchecked =
+                    matches!(error, Error::Refused(RequestError::UncheckedKey { .. }));
+                assert!(!is_unchecked || (call.has_key && self.is_remote), "{error}");
+                assert!(may_be_unknown || is_unchecked || !error.is_outcome_unknown(), "{error}");
+                if is_unchecked || matches!(error, Error::Refused(RequestError::PredecessorRefused))
+                {
                     assert!(is_unread(self.last_refusal_index), "every refusal had been read");
                 } else {
                     assert!(call.defect.is_some(), "{error}");
@@ -109,7 +115,8 @@ async fn check_random_calls(get_key_probability: fn(u64) -> f64) {
         let workers = [1, 1, 2].map(|shard| simulation.spawn_worker(shard)).into();
         let options = SessionOptions { cleanup, ..SessionOptions::default() };
         let roots = simulation.import_roots(&options, [(1, workers)]).await.remove(0);
-        let mut histories: [History; 3] = Default::default();
+        let mut histories =
+            [false, false, true].map(|is_remote| History { is_remote, ..History::default() });
         (simulation.late_arrival_probability, simulation.loss_probability) = (0.8, 0.002);
         for call_index in 0..3000 {
             let index = simulation.random.random_range(0..3);
@@ -145,6 +152,26 @@ async fn check_random_calls(get_key_probability: fn(u64) -> f64) {
         simulation.wait_for(roots[0].get_session().close()).await.unwrap();
         simulation.cluster.run_until_idle();
         assert_eq!(simulation.cluster.audit_state().table_row_counts.get("gaps"), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keyed_repeat_behind_a_refusal_does_not_deny_that_its_key_has_run() {
+    for shard in [1, 2] {
+        let mut simulation = Simulation::new(2, 0).await;
+        let (worker, options) = (simulation.spawn_worker(shard), SessionOptions::default());
+        let first =
+            simulation.import_roots(&options, [(1, vec![worker])]).await.remove(0).remove(0);
+        let second =
+            simulation.import_roots(&options, [(1, vec![worker])]).await.remove(0).remove(0);
+        let submit_keyed_call = |root| submit_call(root, Some("payment".to_owned()), None);
+        simulation.wait_for(submit_keyed_call(&first)).await.unwrap().unwrap();
+        let _unread_call = submit_call(&second, None, Some(Defect::UnknownName));
+        let error = simulation.wait_for(submit_keyed_call(&second)).await.unwrap_err();
+        assert!(error.is_outcome_unknown(), "shard={shard} error={error}");
+        // Reading that error starts a new chain.
+        let outcome = simulation.wait_for(submit_call(&second, None, None)).await.unwrap();
+        assert_eq!(from_value::<u64>(&outcome.unwrap()), 2);
     }
 }
 
