@@ -14,4 +14,4 @@ Refusing only when the log lacks the position was rejected: `replace-shards` del
 
 **Regression.** A model acting as tester found that the first version of this fix stopped a backup for good with a false report of a rewind. A shard that has only hosted a moved producer has a partition
 whose end is `START`. Once it had an event of its own and was copied again, the writer looked for `START` in the image, but that position has no epoch row. Every history contains it, so it is no longer verified.
-The test is `image_need_not_contain_the_end_of_a_partition_without_events`.
+The test is `image_need_not_contain_the_end_of_a_partition_without_events`, which was not run without the change. The script that showed the regression, with a damaged directory, now passes.

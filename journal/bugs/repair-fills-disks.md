@@ -33,4 +33,4 @@ The header of a snapshot and a node's report each have one more field.
 **Regression.** A model acting as tester found that the first version of this fix let no voter catch up below 0.75 reserves, even with a shard of 1 MiB. Clients are still served there, so the next node
 of a rolling restart stopped the shard, and with it the terminations that would have freed space. A voter's limit was fixed at 0.75 reserves. It is now three quarters of the reserve or of the free space
 at the header, whichever is less, and the chunks are checked against that same limit. The tests are `voter_installs_a_small_snapshot_on_a_disk_far_below_its_reserve` and
-`snapshot_of_a_voter_below_its_reserve_pauses_after_a_quarter_of_the_free_space`. A voter that needs more than that quarter still waits for space.
+`snapshot_of_a_voter_below_its_reserve_pauses_after_a_quarter_of_the_free_space`. Both failed without the change. A voter that needs more than that quarter still waits for space.
