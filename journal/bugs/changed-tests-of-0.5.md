@@ -107,3 +107,17 @@ Another model made these repairs and ran each test. The restored checks found no
 | [A valid value that overflows looks like the author's bug](../design/decoding-budget.md) | Sound. |
 | [Nested updates cannot be merged](nested-map-update.md) | Sound. |
 | [Few calls](low-call-rate-passes-canaries.md), [a shared tag](release-token-shares-tag.md), [a costly error](costly-error-suspends.md), [promises that 0.4 has moved](move-forgets-resolution.md) | These argue from cost, and show no impossibility. The two remaining cases of the last have no test or known issue. |
+
+## Changed after that review
+
+The model that integrated the fixes changed these when they failed.
+
+| Test | Change | Why |
+|---|---|---|
+| `a_shard_that_lost_an_exchange_with_another_does_not_serve`, `replacing_a_stale_shard_keeps_the_data_of_the_others` | Shard 4, which was forced with the conflicting one, no longer serves, and is replaced too | The recorded cost of [the fix](relayed-effect-outlives-recovery.md). |
+| `founder_that_has_run_alone_on_old_files_...` | The fork gets requests with its own token | It had accepted a token that it did not know. |
+| `damage_tables` | A node that does not answer no longer counts as restarted | On a loaded machine the test stopped damaging tables before the node had noticed. The cause is inferred from the code. |
+| The admission simulation | Requests have no submission time | The client's real clock was five days behind the simulated one. |
+| `connectors/refused_keyed_call_runs_later` | An operator frees the quota | A client's `close` now keeps keyed outcomes. |
+| `known/outcomes_fill_small_disk` | The calls may also wait for disk space | Only rolling back saved calls let 400 MB of outcomes finish on 256 MiB. No node may exit, as before. |
+| The audit's `combined-loss` | The backup must refuse its directory, and continues in a new one | It asserted that a backup follows a recovery back in time. |

@@ -47,9 +47,10 @@ def reproduce():
         return [node for node in cluster.nodes if not cluster.is_running(node)]
 
     def has_finished():
-        return cluster.query_json("list")[0]["queued_event_count"] == 0
+        summary = cluster.query_json("list")[0]
+        return summary["queued_event_count"] == 0 or "disk space" in str(summary["wait"])
 
-    # A node must survive until the calls have finished, however long they take, and for 25 s more.
+    # A node must survive until the calls have finished or wait for disk space, however long they take, and for 25 s more.
     assert wait_until(lambda: list_exited_nodes() or has_finished(), 240, 1), "the calls have not finished"
     if not wait_until(list_exited_nodes, 25):
         return False, f"every node runs after elapsed_s={time.monotonic() - start_s:.1f}"

@@ -227,6 +227,9 @@ fn replacing_a_stale_shard_keeps_the_data_of_the_others() {
     let error = runtime.block_on(call_across_shards()).unwrap_err();
     assert_contains(&error.to_string(), "a shard lost its state");
     cluster.assert_failure("call lost get", "was lost with the state of shard=2");
+    // The empty shard 4 was forced too, and no disk shows whether it caused what shard 1 has seen.
+    wait_until(|| read_status(&cluster).contains("through those of shard=2"));
+    cluster.run("cluster replace-shards 4 --accept-data-loss");
     let flag = format!("--replaces {}", lost_component.as_str().unwrap());
     cluster.run(&format!("deploy lost counter_v1.wasm --shard 2 {flag}"));
     assert_eq!(runtime.block_on(call_across_shards()).unwrap(), 0);
