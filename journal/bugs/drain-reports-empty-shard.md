@@ -16,3 +16,6 @@ of the drain, and has no such offer, no arriving image and no pending spawn. Aft
 
 **Cost.** Two writes for each move, in commits that it makes anyway, and one item for each abort. A drain cannot finish while a source with an accepted move is unavailable.
 A spawn request that is still in a channel is covered only by the second between the last two lists.
+
+**Regression.** The simulator found a leaked row of `accepted_offers` in seed 120 of `seeds_with_moves_keep_every_guarantee`. The source was lost and replaced, and its replacement knew of no move to cancel.
+Only a drain would have removed the row. A replacement now sends a `Cancellation` for each offer of its shard that a survivor stores.

@@ -106,6 +106,10 @@ impl Replacements {
         for (source, survivor, body) in survey.received_bodies {
             replacements.push_item(source, survivor, Item::ReleaseBody(body));
         }
+        for (source, survivor, component) in survey.accepted_offers {
+            let cancellation = Item::Move(component, Box::new(MoveSignal::Cancellation));
+            replacements.push_item(source, survivor, cancellation);
+        }
         for ((shard, body), SentBody { sources, chunks }) in survey.sent_bodies {
             let stored_chunk_count = chunks.len() as u32;
             let row = StoredBody { sources, stored_chunk_count, ..StoredBody::default() };

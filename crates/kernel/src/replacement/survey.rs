@@ -67,6 +67,8 @@ pub struct Survey {
     pub unacknowledged_messages: BTreeMap<ShardId, Vec<Message>>,
     /// By lost shard and survivor, the bodies that the survivor keeps until it is told to release them.
     pub received_bodies: Vec<(ShardId, ShardId, BodyId)>,
+    /// By lost shard and survivor, the moves that the survivor has accepted and still expects.
+    pub accepted_offers: Vec<(ShardId, ShardId, ComponentId)>,
     /// By lost shard, the bodies whose chunks the survivors will not send again.
     pub sent_bodies: BTreeMap<(ShardId, BodyId), SentBody>,
 }
@@ -104,6 +106,11 @@ impl Survey {
             survey.read_counts(shard, reader, lost_shards);
             survey.read_charges(shard, reader);
             survey.read_transfers(shard, reader, lost_shards);
+            visit_rows(reader, |AcceptedOfferKey(source, component), ()| {
+                if lost_shards.contains(&source) {
+                    survey.accepted_offers.push((source, shard, component));
+                }
+            });
         }
         survey.subscriptions.retain(|(promise, _)| lost_shards.contains(&promise.shard));
         for (&shard, &reader) in readers {
