@@ -114,7 +114,7 @@ The model that integrated the fixes changed these when they failed.
 
 | Test | Change | Why |
 |---|---|---|
-| `a_shard_that_lost_an_exchange_with_another_does_not_serve`, `replacing_a_stale_shard_keeps_the_data_of_the_others` | Shard 4, which was forced with the conflicting one, no longer serves, and is replaced too | The recorded cost of [the fix](relayed-effect-outlives-recovery.md). |
+| `a_shard_that_lost_an_exchange_with_another_does_not_serve`, `replacing_a_stale_shard_keeps_the_data_of_the_others` | Shards that were forced with the conflicting one no longer serve, and are replaced too | The recorded cost of [the fix](relayed-effect-outlives-recovery.md). |
 | `founder_that_has_run_alone_on_old_files_...` | The fork gets requests with its own token | It had accepted a token that it did not know. |
 | `damage_tables` | A node that does not answer no longer counts as restarted | On a loaded machine the test stopped damaging tables before the node had noticed. The cause is inferred from the code. |
 | The admission simulation | Requests have no submission time | The client's real clock was five days behind the simulated one. |

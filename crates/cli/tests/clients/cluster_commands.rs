@@ -227,9 +227,18 @@ fn replacing_a_stale_shard_keeps_the_data_of_the_others() {
     let error = runtime.block_on(call_across_shards()).unwrap_err();
     assert_contains(&error.to_string(), "a shard lost its state");
     cluster.assert_failure("call lost get", "was lost with the state of shard=2");
-    // The empty shard 4 was forced too, and no disk shows whether it caused what shard 1 has seen.
-    wait_until(|| read_status(&cluster).contains("through those of shard=2"));
-    cluster.run("cluster replace-shards 4 --accept-data-loss");
+    // Empty shards were forced with shard 2, and no disk shows whether they caused what shard 1 has seen.
+    let mut forced_shards = Vec::new();
+    wait_until(|| {
+        let status = cluster.execute("cluster status --json").stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
+        let shards = status["shards"].as_array().unwrap().iter();
+        let shards = Vec::from_iter(shards.filter(|shard| shard["health"] == "unavailable"));
+        forced_shards = shards.iter().map(|shard| shard["shard"].to_string()).collect();
+        shards.iter().all(|shard| shard["waiting_for"].to_string().contains("through those of"))
+    });
+    assert!(!forced_shards.is_empty());
+    cluster.run(&format!("cluster replace-shards {} --accept-data-loss", forced_shards.join(" ")));
     let flag = format!("--replaces {}", lost_component.as_str().unwrap());
     cluster.run(&format!("deploy lost counter_v1.wasm --shard 2 {flag}"));
     assert_eq!(runtime.block_on(call_across_shards()).unwrap(), 0);
