@@ -40,6 +40,7 @@ open bugs.
 - [The kernel's cost of a trade](design/cost-of-a-trade.md)
 - [The cost of flushes and reference trees at 80 shards](design/cost-of-flushes.md)
 - [What the safety changes of 0.2 cost](design/cost-of-safety.md)
+- [Cost of the fixes of 0.5](design/cost-of-the-fixes-of-0.5.md)
 - [Costly requests of tokens that can change nothing](design/costly-requests.md)
 - [Cuts without clocks](design/cuts-without-clocks.md)
 - [Dashboard and call latency](design/dashboard.md)
