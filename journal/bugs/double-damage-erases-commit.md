@@ -10,6 +10,9 @@
 It assumed that a power loss leaves an old or a new position. But the file is overwritten in place without a sync, and the marker is not synced either.
 `power_loss_of_every_node_loses_no_acknowledged_message` zeroes such writes, so all three nodes reported damage and every shard stopped. That is worse than the bug, which needs two faults on a sole replica.
 
+Undoing it also undid a correct part, as another model found: the first start of a new format version deleted 0.4's intact file, which hid damage from the time of the upgrade.
+It again deletes only that of a store from before 0.4. `--upgrade` shows the case, and failed without that.
+
 **What should work.** Two slots in separate sectors, written alternately so that the last synced one is never overwritten. A power loss then always leaves a valid slot, and a file without one is damaged. Not tried.
 
 **Tests.** `admitted/double_damage_erases_commit` is an expected failure.

@@ -1,3 +1,4 @@
+# test: pass requires=release-0.4 --upgrade
 # test: fail
 # test: fail --deleted
 # known issue: Lost data and wrong answers
@@ -6,14 +7,16 @@
 # avoid: Use three replicas.
 """A sole replica whose log's end and `synced-position` are both zeroed must not serve without its last call.
 
-The control leaves `synced-position` intact.
+The control leaves `synced-position` intact. So does `--upgrade`, in which release 0.4 has written the log.
 """
 
+import os
 import re
 import struct
 import sys
+from pathlib import Path
 
-from support import IS_CONTROL, Cluster, build_module, run_reproduction, wait_until
+from support import BINARY, IS_CONTROL, Cluster, build_module, run_reproduction, wait_until
 
 EVENT = "acknowledged-payment"
 # Salt, checksum, length of the operations, oldest segment, continuation flag.
@@ -32,17 +35,20 @@ def erase_last_call(directory):
 
 
 def reproduce():
-    module, cluster = build_module(), Cluster(1)
+    is_upgrade = "--upgrade" in sys.argv
+    first_binary = Path(os.environ["VATWORK_0_4_BINARY"]) if is_upgrade else BINARY
+    module, cluster = build_module(binary=first_binary), Cluster(1, binary=first_binary)
     cluster.deploy_component("ledger", module)
     assert cluster.send_http("components/ledger/call/record_event", {"event": EVENT})[0] == 200
     cluster.stop_node(1)
     erase_last_call(cluster.get_node_directory(1))
-    for path in [] if IS_CONTROL else cluster.get_node_directory(1).rglob("synced-position"):
+    for path in [] if IS_CONTROL or is_upgrade else cluster.get_node_directory(1).rglob("synced-position"):
         if "--deleted" in sys.argv:
             path.unlink()
         else:
             path.write_bytes(bytes(path.stat().st_size))
     log_offset = len(cluster.get_log_path(1).read_text())
+    cluster.inner.binary = BINARY
     cluster.start_node(1)
 
     def is_serving():

@@ -135,9 +135,12 @@ impl Store {
             expected.cluster_id,
         );
         if header.format_version < FORMAT_VERSION {
-            // Earlier releases do not update this file, so it can only be from an undone upgrade.
-            delete_synced_position(&directory.join("log"))
-                .with_context(|| format!("cannot delete the synced position in {directory:?}"))?;
+            // Earlier releases may not update this file, so it can be from an undone upgrade.
+            if header.format_version < FormatVersion::V4 {
+                delete_synced_position(&directory.join("log")).with_context(|| {
+                    format!("cannot delete the synced position in {directory:?}")
+                })?;
+            }
             header.format_version = FORMAT_VERSION;
             write_header(directory, &header)
                 .with_context(|| format!("cannot write {HEADER_FILE_NAME} in {directory:?}"))?;
