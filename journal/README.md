@@ -110,6 +110,7 @@ open bugs.
 - [Each message names its payer](design/payers.md)
 - [Performance of releases 0.1 to 0.3](design/performance-up-to-0.3.md)
 - [Placement and distribution of the cluster map](design/placement-and-map-distribution.md)
+- [Automatic placement stays on](design/placement-stays-on.md)
 - [Planted bugs](design/planted-bugs.md)
 - [Independent check of release 0.4's promises](design/promise-check-0.4.md)
 - [Cycles of promises](design/promise-cycles.md)

@@ -27,3 +27,10 @@ The cost is that CI no longer notices a regression which only a script shows. So
 ## The question for the large machine
 
 Do the audit, the switch from 0.4 and the reproductions still hold after the fixes of 0.5, and do the scripts that first showed the bugs hold now? One machine with 32 cores answers it.
+
+| Run | Result |
+|---|---|
+| 3f3d6abe | The audit had one failed scenario, and 5 of 547 reproductions failed. One was a regression that filled a disk; [the others](../bugs/changed-tests-of-0.5.md) were outdated tests. |
+| 91c86b0a | The audit checked 265,202 operations under 478 faults, and the switch from 0.4, without a violation. 568 of 569 reproductions passed; [the other](../bugs/long-chain-holds-timers.md) is an open regression. |
+
+The large model checks were not run. Their sources are unchanged.

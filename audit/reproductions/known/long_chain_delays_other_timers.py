@@ -1,4 +1,8 @@
-# test: pass
+# test: fail
+# known issue: Hangs and crashes
+# trigger: A component sends thousands of messages to a chain of 20,000 promises
+# effect: Other components' timers in that shard [wait for over 20 s](journal/bugs/long-chain-holds-timers.md).
+# avoid: Send to the chain's last promise, or to its value.
 # measures latency
 """A component's messages to its own chain of promises must not hold the timer of an unrelated component.
 
