@@ -22,6 +22,8 @@ With `make test`, that is an estimated 100 minutes or more. No whole run of that
 - **Leave the real-process fault tests to a larger machine.** Chosen. Below 16 cores, `.ci/run` omits the audit, the reproductions and the large model checks, and says so.
   No test, limit or seed has changed, and `.ci/full` runs all of them on any machine.
 
+With its builds done, the short form took 26 minutes on 8 cores beside other work, of which the simulated tests took 15. The builds should add about 20. A cold run was not timed.
+
 The cost is that CI no longer notices a regression which only a script shows. So a change to the product needs a run of them on a machine with 16 cores or more.
 
 ## The question for the large machine
@@ -33,4 +35,5 @@ Do the audit, the switch from 0.4 and the reproductions still hold after the fix
 | 3f3d6abe | The audit had one failed scenario, and 5 of 547 reproductions failed. One was a regression that filled a disk; [the others](../bugs/changed-tests-of-0.5.md) were outdated tests. |
 | 91c86b0a | The audit checked 265,202 operations under 478 faults, and the switch from 0.4, without a violation. 568 of 569 reproductions passed; [the other](../bugs/long-chain-holds-timers.md) is an open regression. |
 
+On 91c86b0a the three scripts of other shards' data on full disks held. In that of a repair that does not fit, no node exited in 220 s; it gave no verdict, because it expects the repair to end.
 The large model checks were not run. Their sources are unchanged.

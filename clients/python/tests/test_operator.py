@@ -19,7 +19,7 @@ def test_poison_call_is_inspected_and_skipped(cluster, session):
     assert [event["kind"] for event in operator.iter_queue(name)] == ["call"]
     assert [record["value"] for record in operator.iter_state(name)] == [{"history": ["1: job 1"]}]
     assert "job=13" in operator.list_trace_events(event["trace"])[0]["trap"]["cause"]
-    with pytest.raises(errors.ConflictError, match="expected trap=2, but .* has trap=1"):
+    with pytest.raises(errors.ConflictError, match=r"expected trap=2, but .* has trap=1"):
         operator.resume(name, skip=True, trap=2)
     assert operator.resume(name, skip=True)["status"] == "running"
     with pytest.raises(errors.ResolverDroppedError, match="skipped as dead letter 1"):
