@@ -160,6 +160,7 @@ open bugs.
 - [Where a spawn without a hint runs](design/spawn-placement.md)
 - [Spawn trees](design/spawn-trees.md)
 - [Review of the speed changes and of changed fault tests](design/speed-change-review.md)
+- [The stalls and the tail on 80 machines](design/stability-on-80-machines.md)
 - [Detecting a shard that makes no progress](design/stall-detection.md)
 - [Standby connections](design/standby-connections.md)
 - [Bounding an upgrade's `start`](design/start-budget.md)
