@@ -58,6 +58,7 @@ pub use audit::{AuditReport, AuditScratch, SortedTable, Sorter, audit_shards, au
 pub use backup::{CutChecker, CutError, ShardLoader, expire_sessions, parse_command_write};
 pub use channels::frame::edit_frame_items;
 pub use config::KernelConfig;
+pub use flow_control::shard_load::{LoadMeter, ShardLoad};
 pub use kernel::Kernel;
 pub use lifecycle::module_rows::{
     ModuleWrite, parse_module_write, read_stored_module, visit_stored_modules,

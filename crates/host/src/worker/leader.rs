@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use vatwork_control::Controller;
-use vatwork_kernel::{Kernel, ShardLoader};
+use vatwork_kernel::{Kernel, ShardLoad, ShardLoader};
 use vatwork_replication::Replicator;
 use vatwork_types::{
     MonotonicTime, Now, ShardId,
@@ -19,6 +19,7 @@ use vatwork_types::{
 use super::{
     Event,
     cuts::Cuts,
+    load::LeaderLoad,
     open_batch::{OpenBatch, Pipeline},
     shard_scheduler::SliceRunner,
 };
@@ -78,6 +79,7 @@ struct UncommittedEntry {
 pub struct Leader {
     pub cuts: Cuts,
     pub term: u64,
+    pub load: LeaderLoad,
     shard: ShardId,
     machine: Machine,
     /// For every machine but a migrator, which writes stored rows itself.
@@ -104,6 +106,7 @@ impl Leader {
         Self {
             cuts,
             term,
+            load: LeaderLoad::default(),
             shard,
             machine,
             translation,
@@ -127,6 +130,17 @@ impl Leader {
 
     pub fn has_pending_sweeps(&self) -> bool {
         matches!(&self.machine, Machine::Kernel(kernel) if kernel.get_statistics().pending_sweep_count > 0)
+    }
+
+    pub fn set_load(&mut self, load: ShardLoad) {
+        if let Machine::Kernel(kernel) = &mut self.machine {
+            kernel.set_load(load);
+        }
+    }
+
+    /// Whether callers wait because the machine is as far ahead of commit as it may be.
+    pub fn has_blocked_calls(&self) -> bool {
+        self.is_batch_blocked && self.batch.get_urgent_time().is_some()
     }
 
     pub fn has_uncommitted_entries(&self) -> bool {
@@ -342,6 +356,7 @@ impl SliceRunner for Leader {
     fn run_slice(&mut self, now: Now, budget: SliceBudget) -> SliceReport {
         let report = self.get_machine_mut().as_dyn_mut().run_slice(now, budget);
         self.batch.add_slice(now.monotonic, report);
+        self.load.unsampled_cost += report.foreground_cost;
         report
     }
 }

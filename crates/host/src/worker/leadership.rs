@@ -40,6 +40,7 @@ impl Worker {
             );
             leader.release_maps(&mut self.events);
             self.leaders.insert(shard, leader);
+            self.restart_load_average();
             if !self.is_migrating(shard) {
                 self.events.push(Event::LeaderReady { shard, term });
             }
@@ -51,6 +52,7 @@ impl Worker {
         self.pending_terms.remove(&shard);
         self.migrations.handle_leadership_lost(shard);
         let leader = self.leaders.remove(&shard);
+        self.restart_load_average();
         self.former_leader_cuts.extend(leader.map(|leader| leader.cuts.into_images()));
         self.events.push(Event::LeadershipLost { shard });
     }

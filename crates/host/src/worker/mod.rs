@@ -9,6 +9,7 @@ mod failback;
 mod feeds;
 mod leader;
 mod leadership;
+mod load;
 mod migration;
 mod module_observer;
 mod open_batch;
@@ -34,6 +35,7 @@ use feeds::Feeds;
 pub(crate) use leader::refuse_overload;
 use leader::{Leader, Machine};
 use leadership::set_kernel_shards;
+use load::WorkerLoad;
 use migration::Migrations;
 use module_observer::ModuleObserver;
 use open_batch::choose_pipeline_depth;
@@ -83,6 +85,7 @@ pub struct Worker {
     has_lease: bool,
     control_plan: Option<ControlPlan>,
     shard_scheduler: ShardScheduler,
+    load: WorkerLoad,
     failback: Failback,
     migrations: Migrations,
     stalls: StallDetector,
@@ -126,6 +129,7 @@ impl Worker {
             has_lease: false,
             control_plan: None,
             shard_scheduler: ShardScheduler::default(),
+            load: WorkerLoad::default(),
             failback: Failback::default(),
             migrations: Migrations::new(config.formats.oldest_version),
             stalls: StallDetector::default(),
@@ -147,7 +151,9 @@ impl Worker {
 
     /// Call this after inputs, when an [awaited sync](Self::awaits_sync) has ended, and at the deadline.
     pub fn run_turn(&mut self, read_clock: impl Fn() -> Now) -> Vec<WorkerOutput> {
-        self.run_replication_step(read_clock());
+        let now = read_clock();
+        self.sample_load(now.monotonic);
+        self.run_replication_step(now);
         self.collect_replication_messages();
         if self.shard_scheduler.begin_turn(!self.events.is_empty()) {
             // A kernel measures an upgrade's pause between the readings before and after its slice.

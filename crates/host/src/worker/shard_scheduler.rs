@@ -40,6 +40,8 @@ pub struct ShardScheduler {
     /// Whether this turn began with outputs, and whether the previous one skipped background work.
     has_outputs: bool,
     has_yielded: bool,
+    /// How long background slices have taken since it was last read.
+    background_time: Duration,
 }
 
 impl ShardScheduler {
@@ -49,6 +51,10 @@ impl ShardScheduler {
     pub fn begin_turn(&mut self, has_outputs: bool) -> bool {
         self.has_outputs = has_outputs;
         !(mem::take(&mut self.was_turn_full) && has_outputs)
+    }
+
+    pub fn take_background_time(&mut self) -> Duration {
+        mem::take(&mut self.background_time)
     }
 
     pub fn run_slices(
@@ -75,7 +81,11 @@ impl ShardScheduler {
         let share = if is_starved { turn.background } else { BACKGROUND_SLICE_BUDGET };
         let budget = share.saturating_sub(self.background_debt);
         let create_budget = |background| SliceBudget { background, ..none };
+        let start = read_clock().monotonic;
         let cost = share_budget(&mut self.background, leaders, read_clock, budget, create_budget);
+        if !cost.is_zero() {
+            self.background_time += read_clock().monotonic.duration_since(start);
+        }
         self.background_debt = (self.background_debt + cost).saturating_sub(share);
         self.background_deficit = match cost < budget {
             true => Duration::ZERO,

@@ -1,56 +1,93 @@
-//! One figure for how busy a shard is. Every frame carries it, so a peer learns it without a poll.
+//! The one measure of load: the share of the recent time in which a worker had work that cannot wait.
+//! Every frame carries it, so a peer learns it without a poll. See `journal/design/worker-load.md`.
 
 use std::time::Duration;
 
-use vatwork_types::MonotonicTime;
+use crate::Kernel;
 
-use crate::{Kernel, scheduler::WorkClass};
-
-/// A shard with this load has a backlog that it does not clear.
+/// A worker with this load has a backlog that it does not clear.
 pub const OVERLOAD_PERCENT: u8 = 90;
-/// The time constants of the moving averages: for placing spawns, and for moving components.
-const AVERAGING_TIMES_US: [f64; 2] = [200_000.0, 5_000_000.0];
+/// The time constants of the moving averages: for placing spawns, and for moving components and leaderships.
+const RECENT_TIME: Duration = Duration::from_millis(200);
+const SUSTAINED_TIME: Duration = Duration::from_secs(5);
+/// What the time before [`LoadMeter::discount_history`] still counts as.
+const DISCOUNTED_TIME: Duration = Duration::from_millis(500);
 
-/// The share of the recent time in which the shard ran, or waited for its thread with foreground work.
-#[derive(Default)]
+/// What a worker tells the kernel of each shard that it leads. Each figure is from 0 to 100.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ShardLoad {
-    /// The averages until `slice_time`, from 0 to 1.
-    busy_shares: [f64; 2],
-    slice_time: MonotonicTime,
-    /// The cost of the slice at `slice_time`. `Duration::MAX` if it left foreground work.
-    busy_time: Duration,
+    /// The load of the whole worker, with its other shards, its followers and its machine's steal time.
+    pub recent_percent: u8,
+    /// Like `recent_percent`, over several seconds.
+    pub sustained_percent: u8,
+    /// The part of `sustained_percent` that this shard's leader causes.
+    pub own_percent: u8,
 }
 
-impl ShardLoad {
-    fn get_busy_shares(&self, now: MonotonicTime) -> [f64; 2] {
-        let elapsed = now.duration_since(self.slice_time);
-        let (elapsed_us, busy_us) = (elapsed.as_micros(), elapsed.min(self.busy_time).as_micros());
-        std::array::from_fn(|index| {
-            let time_us = AVERAGING_TIMES_US[index];
-            (self.busy_shares[index] * time_us + busy_us as f64) / (time_us + elapsed_us as f64)
-        })
+/// Moving averages of a share of the time.
+#[derive(Clone, Copy, Debug)]
+pub struct LoadMeter {
+    recent_share: f64,
+    sustained_share: f64,
+    /// The weight of `sustained_share` against the next sample. At most [`SUSTAINED_TIME`].
+    history_time: Duration,
+}
+
+impl Default for LoadMeter {
+    fn default() -> Self {
+        Self { recent_share: 0.0, sustained_share: 0.0, history_time: SUSTAINED_TIME }
+    }
+}
+
+impl LoadMeter {
+    /// `busy_time` may exceed `elapsed`, if its source reports late.
+    pub fn add_sample(&mut self, elapsed: Duration, busy_time: Duration) {
+        for (share, weight) in
+            [(&mut self.recent_share, RECENT_TIME), (&mut self.sustained_share, self.history_time)]
+        {
+            let busy_time = weight.mul_f64(*share) + busy_time;
+            *share = busy_time.div_duration_f64(weight + elapsed).min(1.0);
+        }
+        self.history_time = (self.history_time + elapsed).min(SUSTAINED_TIME);
     }
 
-    fn record_slice(&mut self, now: MonotonicTime, busy_time: Duration) {
-        *self = Self { busy_shares: self.get_busy_shares(now), slice_time: now, busy_time };
+    /// The work has changed, so the sustained average follows the next samples within a second.
+    pub fn discount_history(&mut self) {
+        self.history_time = DISCOUNTED_TIME;
+    }
+
+    pub fn get_sustained_share(&self) -> f64 {
+        self.sustained_share
+    }
+
+    /// The load of a shard that causes `own_share` of this worker's time.
+    pub fn to_shard_load(&self, own_share: f64) -> ShardLoad {
+        let [recent_percent, sustained_percent, own_percent] =
+            [self.recent_share, self.sustained_share, own_share]
+                .map(|share| (100.0 * share).round() as u8);
+        ShardLoad { recent_percent, sustained_percent, own_percent }
     }
 }
 
 impl Kernel {
-    /// From 0 to 100.
+    /// Call this at the takeover, and whenever the load has changed.
+    pub fn set_load(&mut self, load: ShardLoad) {
+        self.admission.shard_load = load;
+    }
+
+    /// See [`ShardLoad::recent_percent`].
     pub(crate) fn get_load_percent(&self) -> u8 {
-        (100.0 * self.admission.shard_load.get_busy_shares(self.now.monotonic)[0]) as u8
+        self.admission.shard_load.recent_percent
     }
 
-    /// Like [`Self::get_load_percent`], over several seconds.
+    /// See [`ShardLoad::sustained_percent`].
     pub(crate) fn get_sustained_load_percent(&self) -> u8 {
-        (100.0 * self.admission.shard_load.get_busy_shares(self.now.monotonic)[1]) as u8
+        self.admission.shard_load.sustained_percent
     }
 
-    pub(crate) fn record_slice_load(&mut self, cost: Duration) {
-        let has_backlog = self.scheduler.has_work(&[WorkClass::Foreground]);
-        let busy_time = if has_backlog { Duration::MAX } else { cost };
-        self.admission.shard_load.record_slice(self.now.monotonic, busy_time);
+    /// See [`ShardLoad::own_percent`].
+    pub fn get_own_load_percent(&self) -> u8 {
+        self.admission.shard_load.own_percent
     }
 }
 
@@ -58,17 +95,25 @@ impl Kernel {
 mod tests {
     use super::*;
 
+    fn run_for(meter: &mut LoadMeter, duration_ms: u32, busy_percent: u32) -> [u8; 2] {
+        let elapsed = Duration::from_millis(1);
+        (0..duration_ms).for_each(|_| meter.add_sample(elapsed, elapsed * busy_percent / 100));
+        let load = meter.to_shard_load(0.0);
+        [load.recent_percent, load.sustained_percent]
+    }
+
     #[test]
-    fn load_follows_the_cost_of_slices_and_their_backlog_and_decays_without_them() {
-        let (mut load, mut now) = (ShardLoad::default(), MonotonicTime(0));
-        let percents =
-            [Duration::from_micros(300), Duration::MAX, Duration::ZERO].map(|busy_time| {
-                for _ in 0..2000 {
-                    load.record_slice(now, busy_time);
-                    now = now + Duration::from_millis(1);
-                }
-                (100.0 * load.get_busy_shares(now)[0]).round()
-            });
-        assert_eq!(percents, [30.0, 100.0, 0.0]);
+    fn load_follows_the_busy_time_and_never_exceeds_100_percent() {
+        let mut meter = LoadMeter::default();
+        let percents = [30, 150, 0].map(|percent| run_for(&mut meter, 2000, percent)[0]);
+        assert_eq!(percents, [30, 100, 0]);
+    }
+
+    #[test]
+    fn sustained_load_follows_a_change_of_the_work_within_a_second() {
+        let mut meter = LoadMeter::default();
+        assert_eq!(run_for(&mut meter.clone(), 1000, 90), [89, 16]);
+        meter.discount_history();
+        assert_eq!(run_for(&mut meter, 1000, 90), [89, 60]);
     }
 }

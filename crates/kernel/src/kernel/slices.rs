@@ -104,7 +104,6 @@ impl LeaderStateMachine for Kernel {
         self.scheduler.begin_slice(now.monotonic);
         let report = self.run_steps(budget);
         self.review_quota_waits();
-        self.record_slice_load(report.foreground_cost + report.background_cost);
         self.evict_rows();
         report
     }

@@ -102,7 +102,7 @@ const SHARD_METRICS: &[Metric<ShardStatistics>] = &[
     ("shard_stream_event_count", Counter, |shard| shard.stream_event_count, "Events appended to the shard's partition of the streams."),
     ("shard_stream_appended_bytes", Counter, |shard| shard.stream_appended_bytes, "The stored size of those events."),
     ("shard_stream_retained_bytes", Gauge, |shard| shard.stream_retained_bytes, "The stored size of the events that the partition retains."),
-    ("shard_load_percent", Gauge, |shard| shard.load_percent.into(), "The share of the last few seconds in which the shard was busy."),
+    ("shard_load_percent", Gauge, |shard| shard.load_percent.into(), "The share of the last few seconds in which the worker that leads the shard had work that cannot wait."),
     ("shard_queued_event_count", Gauge, |shard| shard.queued_event_count, "Events in components' inboxes."),
     ("shard_outbox_row_count", Gauge, |shard| shard.outbox_row_count, "Items that other shards have not acknowledged."),
     ("shard_pending_sweep_count", Gauge, |shard| shard.pending_sweep_count, "Unfinished sweeper jobs and steps of garbage collection."),

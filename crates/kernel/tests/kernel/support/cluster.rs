@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use vatwork_kernel::{AuditReport, Kernel, KernelConfig, audit_shards};
+use vatwork_kernel::{AuditReport, Kernel, KernelConfig, LoadMeter, audit_shards};
 use vatwork_types::{request::*, state::*, state_machine::*, *};
 
 use super::NativeEngine;
@@ -81,7 +81,41 @@ pub struct Shard {
     pub kernel: Kernel,
     pub state: Rc<ShardState>,
     pub slice_budget: SliceBudget,
+    pub load: WorkerLoad,
     pub(super) uncommitted: VecDeque<Batch>,
+}
+
+/// The load of a worker that leads one shard.
+#[derive(Default)]
+pub struct WorkerLoad {
+    /// What other shards add to it.
+    pub other_percent: u32,
+    /// Of the worker, and of this shard alone.
+    meters: [LoadMeter; 2],
+    slice_time: MonotonicTime,
+    /// The cost of the slice at `slice_time`. `Duration::MAX` if it left foreground work.
+    busy_time: Duration,
+}
+
+impl Shard {
+    fn run_due_slice(&mut self, now: Now) {
+        let Self { kernel, slice_budget, load, .. } = self;
+        let elapsed = now.monotonic.duration_since(load.slice_time);
+        let own_time = load.busy_time.min(elapsed);
+        load.meters[0].add_sample(elapsed, own_time + elapsed * load.other_percent / 100);
+        load.meters[1].add_sample(elapsed, own_time);
+        kernel.set_load(load.meters[0].to_shard_load(load.meters[1].get_sustained_share()));
+        let is_due = |kernel: &Kernel| {
+            kernel.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic)
+        };
+        load.slice_time = now.monotonic;
+        let cost = match is_due(kernel) {
+            true => kernel.run_slice(now, *slice_budget).foreground_cost,
+            false => Duration::ZERO,
+        };
+        let has_backlog = cost >= slice_budget.foreground && !cost.is_zero() && is_due(kernel);
+        load.busy_time = if has_backlog { Duration::MAX } else { cost };
+    }
 }
 
 /// What all shards have committed and sent.
@@ -152,7 +186,8 @@ impl Cluster {
         let mut kernel = Kernel::new(ShardId(shard), 0, config, reader, engine, 0, self.now);
         kernel.set_shards((1..=self.shard_count).map(|shard| (ShardId(shard), false)));
         let (slice_budget, uncommitted) = (SliceBudget::TURN, VecDeque::new());
-        self.shards.insert(shard, Shard { kernel, state, slice_budget, uncommitted });
+        let load = WorkerLoad { slice_time: self.now.monotonic, ..WorkerLoad::default() };
+        self.shards.insert(shard, Shard { kernel, state, slice_budget, load, uncommitted });
     }
 
     /// Starts a new leader on a copy of the state, and returns the old one, which does not know.
@@ -179,10 +214,8 @@ impl Cluster {
 
     /// Runs one slice if one is due, and seals a batch.
     pub fn run_slice(&mut self, shard: u32) {
-        let (now, Shard { kernel, slice_budget, .. }) = (self.now, self.get_shard(shard));
-        if kernel.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
-            kernel.run_slice(now, *slice_budget);
-        }
+        let now = self.now;
+        self.get_shard(shard).run_due_slice(now);
         self.seal_batch(shard);
     }
 
