@@ -11,6 +11,7 @@ mod delivery_rates;
 mod formats;
 mod fragments;
 mod host;
+mod leader_choice;
 mod machine_load;
 mod map_cache;
 mod outbox;

@@ -5,8 +5,10 @@ use std::{mem, time::Duration};
 
 use crate::{TICK_INTERVAL, count_ticks};
 
-/// The time constant of both shares.
-const MEAN_TICK_COUNT: u32 = count_ticks(Duration::from_millis(1200));
+/// The time constants of the shares. A leadership outlasts a burst of steal time, whose long stalls
+/// [count at once](crate::starvation).
+const BUSY_TICK_COUNT: u32 = count_ticks(Duration::from_millis(1200));
+const STOLEN_TICK_COUNT: u32 = count_ticks(Duration::from_secs(4));
 /// The operating system counts in steps of 10 ms, which must not be a large share of a light load.
 const MIN_DEMAND: Duration = TICK_INTERVAL.checked_div(5).unwrap();
 
@@ -36,11 +38,11 @@ impl MachineLoad {
         let stolen = end.stolen.saturating_sub(start.stolen);
         let demand = end.busy.saturating_sub(start.busy) + stolen;
         let total = demand + end.idle.saturating_sub(start.idle);
-        for (mean, part, whole) in
-            [(&mut self.busy_share, demand, total), (&mut self.stolen_share, stolen, demand)]
-        {
-            *mean +=
-                (part.div_duration_f32(whole.max(MIN_DEMAND)) - *mean) / MEAN_TICK_COUNT as f32;
+        for (mean, part, whole, tick_count) in [
+            (&mut self.busy_share, demand, total, BUSY_TICK_COUNT),
+            (&mut self.stolen_share, stolen, demand, STOLEN_TICK_COUNT),
+        ] {
+            *mean += (part.div_duration_f32(whole.max(MIN_DEMAND)) - *mean) / tick_count as f32;
         }
     }
 

@@ -19,9 +19,9 @@ const TURN_INTERVAL: Duration = Duration::from_millis(4);
 /// Only the excess over these counts as lost time.
 pub const TOLERATED_STALL: Duration = Duration::from_millis(7);
 const TOLERATED_ROUND_TRIP: Duration = Duration::from_millis(20);
-/// Steal time comes in stalls far below [`TOLERATED_STALL`] too. A leader that loses this share of its
-/// machine's work commits about a third slower.
-const TOLERATED_STOLEN_PERCENT: u8 = 25;
+/// Steal time comes in stalls far below [`TOLERATED_STALL`] too. A leader that loses [`MIN_STARVED_PERCENT`]
+/// more than this share of its machine's work commits 1.4 times slower.
+const TOLERATED_STOLEN_PERCENT: u8 = 18;
 /// A single stall of any length must not cause a handover, which would gain nothing after it.
 const MAX_SAMPLE: Duration = Duration::from_millis(50);
 /// With more peer traffic in a tick, slow round trips are attributed to the node's own load.
@@ -43,8 +43,6 @@ pub struct StarvationMeter {
     tick: TickMeasurement,
     /// As of the previous tick.
     worker_times: Vec<WorkerTimes>,
-    /// The host or a worker ran for over half of the previous tick.
-    is_cpu_bound: bool,
     /// Caps the samples of a loaded node. Without any, it would look healthier than its peers.
     unloaded_round_trip_time: Duration,
     recent_lost_time: Duration,
@@ -83,7 +81,6 @@ impl StarvationMeter {
             busy_ticks_left: 0,
             tick: TickMeasurement::default(),
             worker_times: Vec::new(),
-            is_cpu_bound: false,
             unloaded_round_trip_time: Duration::ZERO,
             recent_lost_time: Duration::ZERO,
             recent_worker_lost_time: Duration::ZERO,
@@ -137,7 +134,7 @@ impl StarvationMeter {
         let worker_lost_time = find_max_increase(|times| times.lost_us);
         let cpu_time = find_max_increase(|times| times.cpu_us)
             .max(end.cpu_time.saturating_sub(start.cpu_time));
-        self.is_cpu_bound = cpu_time > now.duration_since(start.time) / 2;
+        let is_cpu_bound = cpu_time > now.duration_since(start.time) / 2;
         self.recent_worker_lost_time -= self.recent_worker_lost_time / RECENT_TICK_COUNT;
         self.recent_lost_time -= self.recent_lost_time / RECENT_TICK_COUNT;
         self.peak_lost_time -= self.peak_lost_time / PEAK_TICK_COUNT;
@@ -146,7 +143,7 @@ impl StarvationMeter {
             self.recent_worker_lost_time += worker_lost_time.min(MAX_SAMPLE);
             self.update_peak("stalled worker");
         }
-        if !self.is_cpu_bound && peer_bytes <= MAX_UNLOADED_BYTES {
+        if !is_cpu_bound && peer_bytes <= MAX_UNLOADED_BYTES {
             self.unloaded_round_trip_time = round_trip_time;
         }
         let network_time = round_trip_time.min(self.unloaded_round_trip_time);
@@ -189,12 +186,9 @@ impl StarvationMeter {
         convert_to_percent(self.peak_lost_time)
     }
 
-    /// The highest peak of a peer to which this node should now hand its leaderships. A CPU-bound
-    /// node keeps them, because a successor with cold caches would not keep up.
-    pub fn get_max_successor_percent(&self) -> Option<u8> {
-        let excess =
-            convert_to_percent(self.get_recent_lost_time()).checked_sub(MIN_STARVED_PERCENT)?;
-        (!self.is_cpu_bound).then_some(excess / 2)
+    /// The share of about the last second.
+    pub fn get_recent_percent(&self) -> u8 {
+        convert_to_percent(self.get_recent_lost_time())
     }
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {

@@ -156,6 +156,19 @@ pub enum PeerMessage {
         leader: NodeId,
         term: u64,
     },
+    /// From a follower of `shard` to its leader.
+    ReplicaLoad {
+        shard: ShardId,
+        load: ReplicaLoad,
+    },
+}
+
+/// The sustained load of the worker that runs a replica.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ReplicaLoad {
+    pub worker_percent: u8,
+    /// The part that is due to the shards that the worker leads.
+    pub leading_percent: u8,
 }
 
 /// A frame on its way from `origin` to the leader of `shard` on `destination`. See [`crate::relays`].

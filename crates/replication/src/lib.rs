@@ -29,7 +29,7 @@ pub use config::ReplicationConfig;
 pub use event::Event;
 pub use message::Message;
 pub use record::{OpenError, read_history_number};
-pub use replica::{FROZEN_HISTORY_NUMBER, get_history_number};
+pub use replica::{FROZEN_HISTORY_NUMBER, TransferReason, get_history_number};
 pub use replicator::{NotLeader, Replicator};
 pub use snapshot_space::SnapshotReservations;
 pub use status::{OverrideError, ReplicaStatus, WaitReason};

@@ -16,7 +16,7 @@ use vatwork_types::{
 
 use crate::{
     ChangeReader, ChangesError, Event, Message, OpenError, OverrideError, ReplicaStatus,
-    ReplicationConfig, SnapshotReservations, WaitReason,
+    ReplicationConfig, SnapshotReservations, TransferReason, WaitReason,
     bootstrap::Bootstrap,
     environment::Environment,
     membership::Target,
@@ -227,6 +227,10 @@ impl Replicator {
         };
     }
 
+    pub fn get_starvation_percent(&self, node: NodeId) -> u8 {
+        self.environment.get_starvation_percent(node)
+    }
+
     /// See [`ReplicationConfig::min_batching_busy_percent`].
     pub fn set_machine_busy_percent(&mut self, percent: u8) {
         self.environment.machine_busy_percent = percent;
@@ -260,21 +264,31 @@ impl Replicator {
         shard: ShardId,
         target: Option<NodeId>,
     ) -> bool {
-        self.get_replica_mut(now, shard)
-            .is_some_and(|(replica, environment)| replica.start_handover(environment, target))
+        let reason = target.map_or(TransferReason::Shutdown, |_| TransferReason::Failback);
+        self.get_replica_mut(now, shard).is_some_and(|(replica, environment)| {
+            replica.start_handover(environment, target, reason)
+        })
     }
 
-    /// Starts a handover in each group that this node leads, if it has an eligible successor whose
-    /// starvation is at most `max_successor_percent`. Starts none just before a long step, which would
-    /// delay this node's vote until the handover had become an election.
-    pub fn yield_leaderships(&mut self, now: MonotonicTime, max_successor_percent: u8) {
-        if self.slots.values().filter_map(Slot::get_replica).any(Replica::awaits_long_step) {
-            return;
-        }
-        self.environment.now = now;
-        for replica in self.slots.values_mut().filter_map(Slot::get_replica_mut) {
-            replica.yield_leadership(&self.environment, max_successor_percent);
-        }
+    /// The followers to which [`Self::yield_leadership`] can hand `shard`, from the most preferred.
+    pub fn list_successors(&self, shard: ShardId) -> Vec<NodeId> {
+        let replica = self.get_replica(shard);
+        replica.map_or_else(Vec::new, |replica| replica.list_successors(&self.environment))
+    }
+
+    /// Returns whether a handover to `successor` has started. None starts just before a long step, which
+    /// would delay this node's vote until the handover had become an election.
+    pub fn yield_leadership(
+        &mut self,
+        now: MonotonicTime,
+        shard: ShardId,
+        successor: NodeId,
+        reason: TransferReason,
+    ) -> bool {
+        !self.slots.values().filter_map(Slot::get_replica).any(Replica::awaits_long_step)
+            && self.get_replica_mut(now, shard).is_some_and(|(replica, environment)| {
+                replica.start_handover(environment, Some(successor), reason)
+            })
     }
 
     /// For a replica that has just been opened. The caller must know that it was not recovering when it

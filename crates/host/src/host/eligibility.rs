@@ -1,5 +1,5 @@
 //! Tells peers when this node would serve slowly as a leader, so that they hand it no leadership,
-//! and gives up its own while it is starved.
+//! and lets its workers hand theirs to faster voters.
 
 use std::{mem, time::Duration};
 
@@ -32,11 +32,10 @@ impl Host {
         if mem::replace(&mut self.peers.own_starvation_percent, percent) != percent {
             self.workers.broadcast_command(now, || Command::SetStarvation { node, percent });
         }
-        if let Some(max_successor_percent) = self.starvation.get_max_successor_percent()
-            && !self.workers.has_thread_in_long_step()
-        {
+        if !self.workers.has_thread_in_long_step() {
+            let recent_lost_percent = self.starvation.get_recent_percent();
             self.workers
-                .broadcast_command(now, || Command::YieldLeaderships { max_successor_percent });
+                .broadcast_command(now, || Command::BalanceLeaderships { recent_lost_percent });
         }
     }
 

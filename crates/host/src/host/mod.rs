@@ -378,6 +378,10 @@ impl Host {
             PeerMessage::Failover { shard, leader, term } => {
                 self.handle_failover(shard, leader, term)
             }
+            PeerMessage::ReplicaLoad { shard, load } => {
+                let command = Command::SetReplicaLoad { shard, peer: from, load };
+                self.workers.send_command(now, shard, command)
+            }
             PeerMessage::NotLeader { shard } => self.routes.handle_not_leader(shard, from),
             PeerMessage::PacketsLost => {
                 self.routes.reset_peer_routes(from);
@@ -455,6 +459,11 @@ impl Host {
             Event::MapCommitted(map) => {
                 self.fork_guard.record_committed_map();
                 self.update_map(now, |cache| cache.replace_map(map))
+            }
+            Event::LoadMeasured { leader, shard, load } => {
+                if self.peers.is_up(leader) {
+                    self.peers.send_message(leader, &PeerMessage::ReplicaLoad { shard, load })
+                }
             }
             Event::LeaderReady { shard, term } => self.handle_leader_ready(shard, term),
             Event::LeadershipLost { shard } => self.handle_leadership_lost(shard),

@@ -81,9 +81,7 @@ impl Host {
         self.announce_to_peers(&PeerMessage::StoreDamaged { shards: shards.clone() });
         // A leader reads more rows than a follower, and all of them for a snapshot or a backup.
         if !shards.is_empty() {
-            let max_successor_percent = u8::MAX;
-            self.workers
-                .broadcast_command(now, || Command::YieldLeaderships { max_successor_percent });
+            self.workers.broadcast_command(now, || Command::YieldLeaderships);
         }
         let replicas = self.workers.get_summary().replicas;
         self.repair.waiting_for = replicas.iter().find_map(|replica| {

@@ -42,6 +42,12 @@ impl Failback {
         }
     }
 
+    /// Whether the current process of `node` has been starved while it should have led `shard`.
+    pub fn was_starved(&self, shard: ShardId, node: NodeId) -> bool {
+        let backoff = self.shards.get(&(shard, true));
+        backoff.is_some_and(|backoff| backoff.target.0 == node && backoff.has_logged_starvation)
+    }
+
     /// Counts a tick in which this node leads `shard` although `target` should, and is up. Once
     /// the delay has passed, calls `start_transfer`, which returns whether a transfer began.
     pub fn handle_tick(

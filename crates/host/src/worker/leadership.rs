@@ -40,7 +40,7 @@ impl Worker {
             );
             leader.release_maps(&mut self.events);
             self.leaders.insert(shard, leader);
-            self.restart_load_average();
+            self.restart_load_average(now.monotonic);
             if !self.is_migrating(shard) {
                 self.events.push(Event::LeaderReady { shard, term });
             }
@@ -48,11 +48,11 @@ impl Worker {
     }
 
     /// Discards the state machine of `shard`, with the outputs that it has not released.
-    pub(super) fn stop_leader(&mut self, shard: ShardId) {
+    pub(super) fn stop_leader(&mut self, now: Now, shard: ShardId) {
         self.pending_terms.remove(&shard);
         self.migrations.handle_leadership_lost(shard);
         let leader = self.leaders.remove(&shard);
-        self.restart_load_average();
+        self.restart_load_average(now.monotonic);
         self.former_leader_cuts.extend(leader.map(|leader| leader.cuts.into_images()));
         self.events.push(Event::LeadershipLost { shard });
     }
@@ -100,19 +100,20 @@ impl Worker {
     /// While that is silent, its successor stands in, although a newer log may have won the election.
     pub(super) fn transfer_leaderships(&mut self, now: Now) {
         for (&shard, leader) in &self.leaders {
-            let replicator = &mut self.replicator;
             if self.is_shutting_down {
-                replicator.transfer_leadership(now.monotonic, shard, None);
+                self.replicator.transfer_leadership(now.monotonic, shard, None);
             } else if let Some(placement) = self.map.shards.get(&shard)
                 && let Some(node) =
                     [Some(placement.preferred_leader), self.successors.get(&shard).copied()]
                         .into_iter()
                         .flatten()
                         .find(|&node| {
-                            node == self.config.node || replicator.is_peer_responsive(node)
+                            node == self.config.node || self.replicator.is_peer_responsive(node)
                         })
                 && let Some(&boot_id) = self.live_peers.get(&node)
             {
+                let is_permitted = self.permits_failback(shard, node);
+                let replicator = &mut self.replicator;
                 self.failback.handle_tick(
                     (shard, node == placement.preferred_leader),
                     (node, boot_id),
@@ -121,6 +122,7 @@ impl Worker {
                         // A successor with cold caches would be slow in a hub's retry storm and clean-up.
                         let is_hub_busy = placement.is_dedicated && leader.has_pending_sweeps();
                         !is_hub_busy
+                            && is_permitted
                             && !replicator.has_live_learner(shard)
                             && replicator.transfer_leadership(now.monotonic, shard, Some(node))
                     },

@@ -6,14 +6,14 @@
 use std::{mem, time::Duration};
 
 use vatwork_kernel::LoadMeter;
-use vatwork_types::MonotonicTime;
+use vatwork_types::{MonotonicTime, ShardId};
 
 use super::{Leader, Worker};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
-/// With sealing, replication and application, a leader's work takes at most this multiple of its
-/// slices' cost. Any more load is that of the worker's followers.
-const MAX_OVERHEAD_FACTOR: f64 = 3.0;
+/// What an entry costs its leader beyond the slices, and a follower. These only divide the measured load.
+const LEADER_ENTRY_COST: Duration = Duration::from_micros(120);
+const FOLLOWER_ENTRY_COST: Duration = Duration::from_micros(30);
 
 #[derive(Default)]
 pub struct WorkerLoad {
@@ -21,23 +21,49 @@ pub struct WorkerLoad {
     sample_time: MonotonicTime,
     /// The thread's total at `sample_time`.
     busy_time: Duration,
+    followers: CostMeter,
 }
 
-/// The cost of one leader's foreground slices.
-pub struct LeaderLoad {
+/// The estimated cost of one leader's work, or of all followers'.
+struct CostMeter {
     meter: LoadMeter,
-    pub unsampled_cost: Duration,
+    /// Since the last sample.
+    entry_cost: Duration,
 }
 
-impl Default for LeaderLoad {
+impl Default for CostMeter {
     fn default() -> Self {
         let mut meter = LoadMeter::default();
         meter.discount_history();
-        Self { meter, unsampled_cost: Duration::ZERO }
+        Self { meter, entry_cost: Duration::ZERO }
     }
 }
 
+impl CostMeter {
+    fn add_sample(&mut self, elapsed: Duration, slice_cost: Duration) {
+        self.meter.add_sample(elapsed, slice_cost + mem::take(&mut self.entry_cost));
+    }
+}
+
+#[derive(Default)]
+pub struct LeaderLoad {
+    cost: CostMeter,
+    /// Of the foreground slices since the last sample.
+    pub slice_cost: Duration,
+    /// See [`vatwork_kernel::ShardLoad::own_percent`].
+    pub own_percent: u8,
+    /// Its fraction of the cost of all of the worker's leaders.
+    pub work_share: f32,
+}
+
 impl Worker {
+    pub(super) fn count_applied_entries(&mut self, shard: ShardId) {
+        match self.leaders.get_mut(&shard) {
+            Some(leader) => leader.load.cost.entry_cost += LEADER_ENTRY_COST,
+            None => self.load.followers.entry_cost += FOLLOWER_ENTRY_COST,
+        }
+    }
+
     pub(super) fn sample_load(&mut self, now: MonotonicTime) {
         let elapsed = now.duration_since(self.load.sample_time);
         if elapsed < SAMPLE_INTERVAL {
@@ -51,9 +77,10 @@ impl Worker {
             .saturating_sub(self.shard_scheduler.take_background_time());
         let mut total_cost = Duration::ZERO;
         for Leader { load, .. } in self.leaders.values_mut() {
-            total_cost += load.unsampled_cost;
-            load.meter.add_sample(elapsed, mem::take(&mut load.unsampled_cost));
+            total_cost += load.slice_cost;
+            load.cost.add_sample(elapsed, mem::take(&mut load.slice_cost));
         }
+        self.load.followers.add_sample(elapsed, Duration::ZERO);
         // A simulated thread reports no times, so its load is the cost of its slices.
         let busy_time = match self.leaders.values().any(Leader::has_blocked_calls) {
             true => elapsed,
@@ -64,18 +91,24 @@ impl Worker {
     }
 
     /// Call this when a leadership has begun or ended.
-    pub(super) fn restart_load_average(&mut self) {
+    pub(super) fn restart_load_average(&mut self, now: MonotonicTime) {
+        self.balancing.handle_leadership_change(now);
         self.load.meter.discount_history();
         self.publish_load();
     }
 
     fn publish_load(&mut self) {
-        let get_cost_share = |leader: &Leader| leader.load.meter.get_sustained_share();
-        let total_share: f64 = self.leaders.values().map(get_cost_share).sum();
+        let get_cost_share = |leader: &Leader| leader.load.cost.meter.get_sustained_share();
+        let total_share = self.leaders.values().map(get_cost_share).sum::<f64>().max(1e-9);
         let meter = self.load.meter;
-        let factor = MAX_OVERHEAD_FACTOR.min(meter.get_sustained_share() / total_share.max(1e-9));
+        let follower_share = self.load.followers.meter.get_sustained_share();
+        let factor = meter.get_sustained_share() / (total_share + follower_share);
         for leader in self.leaders.values_mut() {
-            leader.set_load(meter.to_shard_load(factor * get_cost_share(leader)));
+            let cost_share = get_cost_share(leader);
+            let load = meter.to_shard_load(factor * cost_share);
+            leader.load.own_percent = load.own_percent;
+            leader.load.work_share = (cost_share / total_share) as f32;
+            leader.set_load(load);
         }
     }
 }

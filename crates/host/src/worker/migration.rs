@@ -44,7 +44,7 @@ impl Worker {
         let leaders = self.leaders.iter().filter(|(shard, _)| !self.is_migrating(**shard));
         for (shard, term) in Vec::from_iter(leaders.map(|(&shard, leader)| (shard, leader.term))) {
             let status = self.replicator.get_status(shard).expect("a leader has a replica");
-            self.stop_leader(shard);
+            self.stop_leader(now, shard);
             let leader = StoppedLeader { term, last_index: status.last_index };
             self.migrations.stopped_leaders.insert(shard, leader);
             self.advance_migration(now, shard, status.applied_index);

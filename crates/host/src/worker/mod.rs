@@ -2,6 +2,7 @@
 
 mod backlog;
 mod backup;
+mod balancing;
 mod chunk_source;
 mod cuts;
 mod disk_spaces;
@@ -27,6 +28,7 @@ use std::{
 };
 
 pub(crate) use backlog::{Backlog, LongStep};
+use balancing::Balancing;
 use bytes::Bytes;
 use cuts::Cuts;
 pub(crate) use cuts::describe_lost_cut;
@@ -86,6 +88,7 @@ pub struct Worker {
     control_plan: Option<ControlPlan>,
     shard_scheduler: ShardScheduler,
     load: WorkerLoad,
+    balancing: Balancing,
     failback: Failback,
     migrations: Migrations,
     stalls: StallDetector,
@@ -130,6 +133,7 @@ impl Worker {
             control_plan: None,
             shard_scheduler: ShardScheduler::default(),
             load: WorkerLoad::default(),
+            balancing: Balancing::default(),
             failback: Failback::default(),
             migrations: Migrations::new(config.formats.oldest_version),
             stalls: StallDetector::default(),
@@ -279,8 +283,12 @@ impl Worker {
             Command::SetStarvation { node, percent } => {
                 self.replicator.set_starvation_percent(node, percent)
             }
-            Command::YieldLeaderships { max_successor_percent } => {
-                self.replicator.yield_leaderships(now.monotonic, max_successor_percent)
+            Command::SetReplicaLoad { shard, peer, load } => {
+                self.balancing.handle_report(now.monotonic, (shard, peer), load)
+            }
+            Command::YieldLeaderships => self.yield_leaderships(now.monotonic),
+            Command::BalanceLeaderships { recent_lost_percent } => {
+                self.balance_leaderships(now.monotonic, recent_lost_percent)
             }
             Command::Tick { machine_busy_percent } => {
                 self.replicator.set_machine_busy_percent(machine_busy_percent);
@@ -291,6 +299,7 @@ impl Worker {
                 self.expire_cuts(now);
                 self.sample_queue_heads();
                 self.start_leaders(now);
+                self.handle_balancing_tick(now.monotonic);
                 self.transfer_leaderships(now);
                 self.is_summary_stale = true;
             }
@@ -455,6 +464,7 @@ impl Worker {
     fn handle_replication_event(&mut self, now: Now, event: ReplicationEvent) {
         match event {
             ReplicationEvent::Applied { shard, index } => {
+                self.count_applied_entries(shard);
                 if let Some(leader) = self.leaders.get_mut(&shard) {
                     leader.handle_applied(now, index, &mut self.events, &mut self.proposals);
                 }
@@ -465,7 +475,7 @@ impl Worker {
                 self.pending_terms.insert(shard, term);
                 self.start_leaders(now);
             }
-            ReplicationEvent::LeadershipLost { shard } => self.stop_leader(shard),
+            ReplicationEvent::LeadershipLost { shard } => self.stop_leader(now, shard),
             ReplicationEvent::LeaderChanged { shard, leader, term } => {
                 self.events.push(Event::LeaderChanged { shard, leader, term });
             }

@@ -17,7 +17,10 @@ use vatwork_types::{
 };
 
 use super::Backlog;
-use crate::{control_client::ControlAnswer, wire::LeaderInput};
+use crate::{
+    control_client::ControlAnswer,
+    wire::{LeaderInput, ReplicaLoad},
+};
 
 /// An opaque message from the host to a worker thread.
 pub struct WorkerInput(pub(crate) Command);
@@ -101,9 +104,17 @@ pub enum Command {
         node: NodeId,
         percent: u8,
     },
-    YieldLeaderships {
-        max_successor_percent: u8,
+    SetReplicaLoad {
+        shard: ShardId,
+        peer: NodeId,
+        load: ReplicaLoad,
     },
+    /// Hands over each leadership that has a [faster voter](crate::leader_choice).
+    BalanceLeaderships {
+        recent_lost_percent: u8,
+    },
+    /// Hands over each leadership that has an eligible successor, because the store is damaged.
+    YieldLeaderships,
     BeginShutdown,
     ReleaseCaches,
     Tick {
@@ -135,6 +146,12 @@ pub enum Event {
         cuts: Vec<CutId>,
     },
     MapCommitted(Arc<ClusterMap>),
+    /// For the `leader` of a shard that the worker follows.
+    LoadMeasured {
+        leader: NodeId,
+        shard: ShardId,
+        load: ReplicaLoad,
+    },
     LeaderReady {
         shard: ShardId,
         term: u64,

@@ -15,6 +15,7 @@ mod feeds;
 mod forced_recovery;
 mod founding;
 mod hold_budget;
+mod leader_balance;
 mod leases;
 mod long_steps;
 mod membership;

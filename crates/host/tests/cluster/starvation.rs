@@ -121,9 +121,9 @@ fn a_leader_stays_if_its_own_work_makes_its_turns_long() {
 }
 
 #[test]
-fn a_leader_whose_worker_loses_time_hands_over_unless_that_worker_is_cpu_bound() {
+fn a_leader_whose_worker_loses_time_hands_over_even_if_that_worker_is_cpu_bound() {
     thread_local!(static TIMES: Cell<WorkerTimes> = Cell::default());
-    for (cpu_us, expected_count) in [(2000, 1), (12_000, 0)] {
+    for cpu_us in [2000, 12_000] {
         let mut cluster = start_configured_cluster(3, |config| {
             config.worker_count = 2;
             if config.node == LEADER {
@@ -137,7 +137,7 @@ fn a_leader_whose_worker_loses_time_hands_over_unless_that_worker_is_cpu_bound()
             TIMES.set(times);
             counter.submit_increments(&mut cluster, 10, CALL_INTERVAL);
         }
-        assert_eq!(count_leader_changes(&cluster), expected_count, "cpu_us={cpu_us}");
+        assert_eq!(count_leader_changes(&cluster), 1, "cpu_us={cpu_us}");
     }
 }
 
@@ -145,14 +145,9 @@ fn count_leaderships(cluster: &Cluster, node: NodeId) -> usize {
     (1..=3).filter(|&shard| cluster.get_leader(ShardId(shard)) == Some(node)).count()
 }
 
-// known issue: Hangs and crashes
-// trigger: Starved nodes hand their shards to one node, which then is saturated and starved
-// effect: It [keeps them all](journal/bugs/termination-after-moves.md). Calls stalled for up to 18 s on 80 machines.
-// avoid: Use machines without steal time.
 /// The control is a worker that loses the same time, but is not CPU-bound.
 #[test]
-#[should_panic(expected = "the saturated node kept every leadership")]
-fn expected_failure_of_saturated_node_that_leads_every_shard() {
+fn a_saturated_and_starved_node_does_not_keep_every_shard() {
     thread_local!(static TIMES: Cell<WorkerTimes> = Cell::default());
     let [control_count, saturated_count] = [2000, 12_000].map(|cpu_us| {
         let mut cluster = start_configured_cluster(3, |config| {

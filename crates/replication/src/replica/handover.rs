@@ -1,5 +1,5 @@
 //! Leadership transfer: on request, before the leader's own removal, when its disk stalls, and
-//! when its node is starved.
+//! when the host has found a faster voter.
 //!
 //! A successor that has the whole log can still be slow to serve, for example until it has compiled
 //! its modules. The host reports such a node as ineligible. See `journal/design/replica-moves.md`.
@@ -15,6 +15,18 @@ use crate::{environment::Environment, membership::Address, planner::Health};
 
 /// The pause after a failed handover, in multiples of `transfer_timeout`.
 const RETRY_INTERVAL_FACTOR: u32 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransferReason {
+    Shutdown,
+    /// To the preferred leader, or to its successor.
+    Failback,
+    Starvation,
+    Load,
+    Removal,
+    /// The leader's disk has stalled, or its state is missing or damaged.
+    Storage,
+}
 
 pub(super) struct Handover {
     successor: Address,
@@ -58,12 +70,17 @@ impl Replica {
     }
 
     /// Returns whether a handover to `node`, or to any node if it is `None`, is now in progress.
-    pub fn start_handover(&mut self, environment: &Environment, node: Option<NodeId>) -> bool {
+    pub fn start_handover(
+        &mut self,
+        environment: &Environment,
+        node: Option<NodeId>,
+        reason: TransferReason,
+    ) -> bool {
         if let Some(handover) = &self.leadership.handover {
             return node.is_none_or(|node| node == handover.successor.node);
         }
         let Some(successor) = self.choose_successor(environment, node) else { return false };
-        tracing::info!(shard = %self.shard, successor = %successor.node, "transferring leadership");
+        tracing::info!(shard = %self.shard, successor = %successor.node, ?reason, "transferring leadership");
         self.leadership.handover = Some(Handover {
             successor,
             deadline: environment.now + environment.config.transfer_timeout,
@@ -75,30 +92,31 @@ impl Replica {
     }
 
     /// Starts a handover, unless one has failed recently: each failure delays proposals.
-    fn start_automatic_handover(&mut self, environment: &Environment, node: Option<NodeId>) {
+    fn start_automatic_handover(&mut self, environment: &Environment, reason: TransferReason) {
         if environment.now < self.leadership.next_handover_time {
             self.schedule_step(self.leadership.next_handover_time);
         } else {
-            self.start_handover(environment, node);
+            self.start_handover(environment, None, reason);
         }
     }
 
-    /// Leadership leaves the primary domain only if that has no other eligible voter.
-    pub fn yield_leadership(&mut self, environment: &Environment, max_successor_percent: u8) {
-        let get_percent = |voter: &Address| environment.get_starvation_percent(voter.node);
-        let successor = self
-            .iter_successors(environment)
-            .filter(|&voter| {
-                self.get_target().nodes.contains(&voter.node)
-                    && self.is_eligible(environment, voter)
-            })
-            .min_by_key(|voter| {
-                let is_secondary = !environment.primary_nodes.contains(&voter.node);
-                (is_secondary, get_percent(voter), self.get_rank(voter.node))
-            });
-        if let Some(voter) = successor.filter(|voter| get_percent(voter) <= max_successor_percent) {
-            self.start_automatic_handover(environment, Some(voter.node));
+    /// The voters to which an optional handover could start now, in the order of their ranks. Those outside
+    /// the primary domain are listed only if it has none.
+    pub fn list_successors(&self, environment: &Environment) -> Vec<NodeId> {
+        let leadership = &self.leadership;
+        if leadership.handover.is_some() || environment.now < leadership.next_handover_time {
+            return Vec::new();
         }
+        let voters = self.iter_successors(environment).filter(|&voter| {
+            self.get_target().nodes.contains(&voter.node) && self.is_eligible(environment, voter)
+        });
+        let mut nodes = Vec::from_iter(voters.map(|voter| voter.node));
+        let is_primary = |node: &NodeId| environment.primary_nodes.contains(node);
+        if nodes.iter().any(is_primary) {
+            nodes.retain(is_primary);
+        }
+        nodes.sort_by_key(|&node| self.get_rank(node));
+        nodes
     }
 
     /// A leader that is being removed still serves well, so it waits for an eligible successor. It
@@ -116,7 +134,7 @@ impl Replica {
         if deadline <= environment.now
             || successor.is_some_and(|voter| self.is_eligible(environment, voter))
         {
-            self.start_automatic_handover(environment, None);
+            self.start_automatic_handover(environment, TransferReason::Removal);
         } else {
             self.schedule_step(environment.get_retransmit_deadline());
         }
@@ -156,7 +174,7 @@ impl Replica {
             self.schedule_immediate_step();
         }
         if !self.has_state || self.check_disk_stall(environment) {
-            self.start_automatic_handover(environment, None);
+            self.start_automatic_handover(environment, TransferReason::Storage);
         }
         let Some(mut handover) = self.leadership.handover.take() else { return };
         // Waiting for the last entry to be applied lets the host answer every request that it took.

@@ -21,13 +21,16 @@ mod spare_voters;
 use raft::{Raft, StateRole};
 use vatwork_types::{MonotonicTime, NodeId, ReplicaId, ShardId, status::ReplicaRole};
 
-pub use self::histories::{FROZEN_HISTORY_NUMBER, get_history_number};
 use self::{
     election::Election,
     leadership::Leadership,
     persistence::Persistence,
     recovery::Recovery,
     snapshot_receiver::{IncomingSnapshot, SpaceShortage},
+};
+pub use self::{
+    handover::TransferReason,
+    histories::{FROZEN_HISTORY_NUMBER, get_history_number},
 };
 use crate::{
     ReplicaStatus, WaitReason,
