@@ -3,7 +3,7 @@
 use vatwork_types::MonotonicTime;
 
 use super::Kernel;
-use crate::scheduler::{ResourceUsage, Task, TaskKind, TaskState};
+use crate::scheduler::{ResourceUsage, Task, TaskKind, TaskState, WorkClass};
 
 impl Kernel {
     /// Makes `task` runnable. A spurious call is harmless.
@@ -56,6 +56,9 @@ impl Kernel {
             | TaskKind::SwitchScan => self.run_ordering_step(task),
             TaskKind::Frames(source) => self.run_frame_step(source),
             TaskKind::Garbage => self.run_garbage_step(),
+            TaskKind::HeldTimers if task.class == WorkClass::Retry => {
+                self.run_watcher_search_step(task)
+            }
             TaskKind::HeldTimers => self.run_held_timer_step(task.owner),
             TaskKind::ImageExport => self.run_export_step(task.owner),
             TaskKind::Keys => self.run_key_step(),

@@ -61,6 +61,7 @@ impl Kernel {
         let (origin_end, arrival_end) =
             (self.settlements.seal_origins(), self.channels.deferred.get_arrival_end());
         let snapshot = Snapshot { origin_end, arrival_end };
+        self.alarms.settlement_barrier.remove_search(component);
         let flushed_end_us = if is_ordered { self.get_flushed_end_us(component) } else { u64::MAX };
         let end_us = self.get_due_end_us().min(self.get_service_time_us()).min(flushed_end_us);
         self.alarms.held_timers.snapshots.insert((component, is_ordered), (snapshot, end_us));
@@ -72,6 +73,7 @@ impl Kernel {
         self.revisit_skipped_timers(component);
         let has_due_timers = self.review_timer_cursor(component);
         if !has_due_timers {
+            self.alarms.settlement_barrier.remove_search(component);
             for is_ordered in [false, true] {
                 self.alarms.held_timers.snapshots.remove(&(component, is_ordered));
             }
@@ -112,7 +114,7 @@ impl Kernel {
             self.apply_deferred_segment(peer, None);
             return TaskState::Ready;
         }
-        if self.await_cascades(get_timer_task(component), component, snapshot.origin_end) {
+        if self.await_cascades(get_timer_task(component), snapshot.origin_end) {
             return TaskState::Idle;
         }
         let queue = self.alarms.held_timers.queues.get_mut(&component).expect("a timer is held");

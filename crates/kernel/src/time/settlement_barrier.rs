@@ -12,15 +12,17 @@ use vatwork_types::ComponentId;
 use crate::{
     Kernel,
     identity::{HolderId, Identity, PromiseId},
-    scheduler::Task,
+    scheduler::{Task, TaskState, WorkClass},
     storage::{
         KeyRange,
         schema::{PromiseKey, UsageKey, WatcherKey},
     },
 };
 
-/// A component with more watchers, watched promises and followed ones is assumed to be reached.
-const MAX_EXAMINED_COUNT: usize = 256;
+/// One step of a search reads this many watchers, and this many watched or followed promises.
+const SEARCH_PAGE_LENGTH: usize = 256;
+/// A longer chain of followers within this shard is assumed to be reached.
+const MAX_CHAIN_LENGTH: usize = 256;
 
 /// Whom a group of dependents can reach.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +43,23 @@ struct PendingSettlement {
     forwarding_reach: Option<Reach>,
 }
 
+/// Looks among a component's watchers for one that a cascade before `origin_end` can reach.
+///
+/// Its first page runs in the timer's task. Any further ones are background work, so that a large component with a
+/// frequent timer cannot displace the cascades that it waits for.
+struct WatcherSearch {
+    origin_end: u64,
+    unread_watchers: KeyRange,
+    unread_promises: Vec<PromiseId>,
+}
+
+enum SearchResult {
+    Unreached,
+    /// By the cascade with this origin.
+    Reached(u64),
+    Unfinished,
+}
+
 #[derive(Default)]
 pub struct SettlementBarrier {
     /// By the index of their group.
@@ -51,9 +70,16 @@ pub struct SettlementBarrier {
     reaches: BTreeSet<(Reach, u64, u64)>,
     /// By the origin of the cascade that each task waits for.
     waiting_tasks: BTreeMap<u64, BTreeSet<Task>>,
+    /// A finished one stays, for the other timers that were due with the first.
+    searches: FxHashMap<HolderId, WatcherSearch>,
 }
 
 impl SettlementBarrier {
+    /// The next timer of `component` has to examine every watcher again.
+    pub(super) fn remove_search(&mut self, component: HolderId) {
+        self.searches.remove(&component);
+    }
+
     fn find_oldest_origin(&self, origin_end: u64) -> Option<u64> {
         self.cascade_sizes.keys().next().copied().filter(|origin| *origin < origin_end)
     }
@@ -131,46 +157,96 @@ impl Kernel {
         barrier.await_origin(origin, task)
     }
 
-    /// Like [`Self::await_forwarded_messages`], for any event of a component of this shard.
-    pub(super) fn await_cascades(
-        &mut self,
-        task: Task,
-        component: HolderId,
-        origin_end: u64,
-    ) -> bool {
-        let origin = self.find_preceding_origin(component, origin_end);
+    /// Like [`Self::await_forwarded_messages`], for any event of the owner of the foreground `task`.
+    pub(super) fn await_cascades(&mut self, task: Task, origin_end: u64) -> bool {
+        let component = task.owner;
+        let Some(oldest_origin) = self.alarms.settlement_barrier.find_oldest_origin(origin_end)
+        else {
+            return false;
+        };
+        if self.await_forwarded_messages(task, self.get_component_id(component), origin_end) {
+            return true;
+        }
+        if self.store.get(UsageKey(component)).is_none_or(|usage| usage.live.watchers == 0) {
+            return false;
+        }
+        let searches = &mut self.alarms.settlement_barrier.searches;
+        if searches.get(&component).is_none_or(|search| search.origin_end != origin_end) {
+            let search = WatcherSearch {
+                origin_end,
+                unread_watchers: KeyRange::from_prefix::<WatcherKey>(component),
+                unread_promises: Vec::new(),
+            };
+            searches.insert(component, search);
+        }
+        let origin = match self.advance_watcher_search(component) {
+            SearchResult::Unreached => None,
+            SearchResult::Reached(origin) => Some(origin),
+            SearchResult::Unfinished => {
+                self.wake_task(Task { class: WorkClass::Retry, ..task });
+                Some(oldest_origin)
+            }
+        };
         self.alarms.settlement_barrier.await_origin(origin, task)
     }
 
-    /// Finds a cascade before `origin_end` that may still add an event to the inbox of `component`.
-    fn find_preceding_origin(&mut self, component: HolderId, origin_end: u64) -> Option<u64> {
-        let barrier = &self.alarms.settlement_barrier;
-        let oldest_origin = barrier.find_oldest_origin(origin_end)?;
-        if let Some(origin) =
-            barrier.find_forwarding_origin(self.get_component_id(component), origin_end)
+    /// Continues the search of the owner of the background `task`, and wakes its foreground task at the end.
+    pub(crate) fn run_watcher_search_step(&mut self, task: Task) -> TaskState {
+        if let SearchResult::Unfinished = self.advance_watcher_search(task.owner) {
+            return TaskState::Ready;
+        }
+        self.wake_timer_task(task.owner);
+        TaskState::Idle
+    }
+
+    /// A promise that is reached stays unread, so the search continues there when that cascade has ended.
+    fn advance_watcher_search(&mut self, component: HolderId) -> SearchResult {
+        let Some(mut search) = self.alarms.settlement_barrier.searches.remove(&component) else {
+            return SearchResult::Unreached;
+        };
+        let result = self.read_search_page(&mut search);
+        self.alarms.settlement_barrier.searches.insert(component, search);
+        result
+    }
+
+    fn read_search_page(&mut self, search: &mut WatcherSearch) -> SearchResult {
+        let WatcherSearch { origin_end, unread_watchers, unread_promises } = search;
+        let Some(oldest_origin) = self.alarms.settlement_barrier.find_oldest_origin(*origin_end)
+        else {
+            return SearchResult::Unreached;
+        };
+        if unread_promises.is_empty() && !unread_watchers.is_empty() {
+            let watchers =
+                self.store.scan_bounded_page::<WatcherKey>(unread_watchers, SEARCH_PAGE_LENGTH);
+            let subscriptions = watchers.iter().flat_map(|(_, watcher)| &watcher.subscriptions);
+            unread_promises.extend(subscriptions.map(|subscription| subscription.promise));
+        }
+        let (barrier, mut read_count) = (&self.alarms.settlement_barrier, 0);
+        while read_count < SEARCH_PAGE_LENGTH
+            && let Some(&watched_promise) = unread_promises.last()
         {
-            return Some(origin);
-        }
-        self.store.get(UsageKey(component)).filter(|usage| usage.live.watchers > 0)?;
-        let mut range = KeyRange::from_prefix::<WatcherKey>(component);
-        let watchers = self.store.scan_bounded_page::<WatcherKey>(&mut range, MAX_EXAMINED_COUNT);
-        let subscriptions = watchers.iter().flat_map(|(_, watcher)| &watcher.subscriptions);
-        let mut promises = Vec::from_iter(subscriptions.map(|subscription| subscription.promise));
-        for _ in 0..MAX_EXAMINED_COUNT {
-            let Some(promise) = promises.pop() else {
-                return (!range.is_empty()).then_some(oldest_origin);
-            };
-            let origin = match self.store.get(PromiseKey(promise)) {
-                Some(row) if row.outcome.is_none() && promise.shard == self.shard => {
-                    promises.extend(row.wait_state.as_ref().and_then(|state| state.get_awaited()));
-                    barrier.find_reaching_origin(Reach::AnyUnsettledPromise, origin_end)
+            // A cascade advances along this chain between two steps, so one step has to read all of it.
+            let (mut next_promise, read_limit) =
+                (Some(watched_promise), read_count + MAX_CHAIN_LENGTH);
+            while let Some(promise) = next_promise.take() {
+                read_count += 1;
+                let reach = match self.store.get(PromiseKey(promise)) {
+                    Some(row) if row.outcome.is_none() && promise.shard == self.shard => {
+                        next_promise = row.wait_state.as_ref().and_then(|state| state.get_awaited());
+                        Reach::AnyUnsettledPromise
+                    }
+                    _ => Reach::Watchers(promise),
+                };
+                let origin = barrier.find_reaching_origin(reach, *origin_end);
+                if let Some(origin) = origin.or((read_count > read_limit).then_some(oldest_origin)) {
+                    return SearchResult::Reached(origin);
                 }
-                _ => barrier.find_reaching_origin(Reach::Watchers(promise), origin_end),
-            };
-            if origin.is_some() {
-                return origin;
             }
+            unread_promises.pop();
         }
-        Some(oldest_origin)
+        match unread_promises.is_empty() && unread_watchers.is_empty() {
+            true => SearchResult::Unreached,
+            false => SearchResult::Unfinished,
+        }
     }
 }

@@ -86,6 +86,7 @@ impl Kernel {
         self.alarms.timers.take_cursor(component);
         self.alarms.timers.skipped_times_us.remove(&component);
         self.alarms.held_timers.remove_component(component);
+        self.alarms.settlement_barrier.remove_search(component);
         self.alarms.timer_order.remove_component(component);
     }
 

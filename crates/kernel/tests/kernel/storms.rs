@@ -685,3 +685,31 @@ fn upgrades_of_a_second_component_cause_no_backoff() {
     let statistics = storm.client.get_statistics(3);
     assert_eq!((statistics.notification_count, statistics.delayed_rejection_count), (7, 0));
 }
+
+#[test]
+fn timer_of_a_component_with_many_watchers_waits_only_for_a_fan_out_that_reaches_one() {
+    const WATCH_COUNT: u64 = 1000;
+    for is_reached in [false, true] {
+        let mut storm = Storm::new();
+        let subscription = Subscription { hub: storm.hub.root, wait: Wait::Share, retries: true };
+        storm.add_waiters(HUB_SHARD, subscription, 4000);
+        let decider = storm.spawn_component(HUB_SHARD).root;
+        let unrelated = Subscription { hub: decider, wait: Wait::Follow, retries: false };
+        let bystander = storm.add_waiters(HUB_SHARD, unrelated, WATCH_COUNT);
+        storm.client.run_until_idle();
+        if is_reached {
+            // It is the last watcher of the bystander, and of the hub's promise.
+            let subscription = Subscription { retries: false, ..subscription };
+            storm.client.call_method::<()>(bystander, "subscribe", (subscription, 1));
+            storm.client.run_until_idle();
+        }
+        storm.upgrade_hub();
+        storm.client.run_for(5 * ROUND_TIME);
+        storm.client.call_method::<()>(bystander, "set_timer", ());
+        while read_log(&mut storm.client, bystander).is_empty() {}
+        let retry_count = storm.client.get_statistics(HUB_SHARD).retry_count;
+        assert_eq!(retry_count > 1000, is_reached, "retry_count={retry_count}");
+        let watcher_count = storm.client.inspect_owner(bystander).tables.watcher_count;
+        assert_eq!(watcher_count, WATCH_COUNT);
+    }
+}
