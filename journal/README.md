@@ -624,6 +624,7 @@ open bugs.
 - [An unrecorded survivor fences the recorded one](bugs/unrecorded-survivor-fences-recorded.md)
 - [A node that never started blocked each restart of a one-node cluster](bugs/unstarted-node.md)
 - [A shard that missed the first page later skipped events without an error](bugs/unstarted-partition-skips-events.md)
+- [A hub's upgrade stopped the timers of a bystander with many watchers](bugs/upgrade-stops-bystander-timers.md)
 - [The remedy of a refused rollback did not compile](bugs/variant-rollback-remedy.md)
 - [Viewers read a rollout's arguments](bugs/viewer-reads-rollout-arguments.md)
 - [`vouch` of release 0.2 took effect but reported a failure](bugs/vouch-of-release-0.2.md)

@@ -43,9 +43,12 @@ pub const TARGET_RETRY_QUEUE_LENGTH: u64 = 3 * REJECTION_PAGE_LENGTH;
 pub const RETRY_STALL_TIMEOUT: Duration = Duration::from_millis(150);
 /// The most rejections in one channel item.
 pub const REJECTION_PAGE_LENGTH: u64 = 64;
+/// The most pages that leave together for a shard that relays its rejections to many others.
+pub const MAX_BURST_PAGE_COUNT: u64 = 16;
 
 // Many shards get their pages at the same time.
 const _: () = assert!(MAX_RETRY_WINDOW_LENGTH >= 64 * REJECTION_PAGE_LENGTH);
+const _: () = assert!(MAX_RETRY_WINDOW_LENGTH >= 8 * MAX_BURST_PAGE_COUNT * REJECTION_PAGE_LENGTH);
 /// Admission refuses a method for at most this long before it lets a call measure its queues again.
 pub const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(1);
 /// For how long an entry point whose work has reached an overloaded queue is expected to do so again.

@@ -94,7 +94,10 @@ impl<'a, 'm> ShardAuditor<'a, 'm> {
         self.visit_table(Self::count_segment);
         self.visit_table(Self::count_queued_item);
         self.visit_table(|auditor, _: RejectionPageKey, page| {
-            page.promises.into_iter().for_each(|promise| auditor.graph.add_resolver(promise));
+            // The rejection of a proxy has used its resolver already.
+            let records =
+                page.promises.into_iter().filter(|promise| promise.shard == auditor.shard);
+            records.for_each(|promise| auditor.graph.add_resolver(promise));
         });
         self.visit_table(Self::check_usage);
     }

@@ -16,6 +16,7 @@ use crate::{
     Kernel,
     channels::frame::Item,
     identity::HolderId,
+    lifecycle::retry_window::Receipt,
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     tuning::{MAX_RETRY_WINDOW_LENGTH, STEP_TIME_NS},
 };
@@ -140,8 +141,13 @@ impl Kernel {
     /// `items` are those of the segment that follows every applied and deferred one of `peer`.
     pub(crate) fn defer_or_apply_segment(&mut self, peer: ShardId, items: Vec<Item>) {
         for item in &items {
-            if let Item::RejectionReceipt(component, count) = *item {
-                self.record_receipt(component, peer, count);
+            match *item {
+                Item::RejectionReceipt(component, count) => self
+                    .record_receipt(component, Receipt { source: peer, record_shard: peer, count }),
+                Item::RelayedRejectionReceipt(component, record_shard, count) => {
+                    self.record_receipt(component, Receipt { source: peer, record_shard, count })
+                }
+                _ => {}
             }
         }
         if self.channels.deferred.item_count < MAX_DEFERRED_ITEM_COUNT

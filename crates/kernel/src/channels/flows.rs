@@ -123,7 +123,9 @@ fn get_item_bytes(item: &Item) -> u64 {
     slot_bytes
         + match item {
             _ if is_sweep_rejection(item) => REJECTION_BYTES,
-            Item::Rejections(page) => ITEM_BYTES + size_of_val(&page.promises[..]) as u64,
+            Item::Rejections(page) | Item::RelayedRejections(_, page) => {
+                ITEM_BYTES + size_of_val(&page.promises[..]) as u64
+            }
             Item::Settle(_, outcome) => get_result_bytes(outcome),
             Item::Chunk(_) => ITEM_BYTES + item.get_chunk_bytes() as u64,
             Item::StreamEvent(_, event) => ITEM_BYTES + event.body.len() as u64,
@@ -151,7 +153,7 @@ impl Kernel {
             Item::Message(message) | Item::KeyedMessage(message, _) | Item::Spawn(message, _) => {
                 Flow::from_message(self.shard, peer, message)
             }
-            Item::Settle(..) => Flow {
+            Item::Settle(..) | Item::RelayedRejections(..) => Flow {
                 sender: self.get_local_decider(),
                 peer,
                 destination: Destination::Subscribers,

@@ -108,6 +108,10 @@ pub enum Item {
     Keys(Box<crate::keys::KeySignal>),
     /// Like `ChargeFence`, for a session of any shard. It follows an `Image` with rows that the session is charged for.
     ImageChargeFence(crate::identity::Sender),
+    /// Like `Rejections`, from the records to the receiver's proxies. The shard is the host of the upgraded component.
+    RelayedRejections(ShardId, Box<RejectionPage>),
+    /// Like `RejectionReceipt`, for the `RelayedRejections` of this shard.
+    RelayedRejectionReceipt(HolderId, ShardId, u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -146,6 +150,8 @@ impl Item {
                 | Self::CycleSearch(_)
                 | Self::ReleaseBody(_)
                 | Self::RejectionReceipt(..)
+                | Self::RelayedRejections(..)
+                | Self::RelayedRejectionReceipt(..)
                 | Self::Decider(_)
                 | Self::HopCount(_)
                 | Self::Origin(..)

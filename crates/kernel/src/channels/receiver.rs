@@ -171,13 +171,14 @@ impl Kernel {
             | Item::Confirmation(..)
             | Item::TrailerMarker(_) => {}
             // It has taken effect on arrival.
-            Item::RejectionReceipt(..) => {}
+            Item::RejectionReceipt(..) | Item::RelayedRejectionReceipt(..) => {}
             Item::Settle(promise, outcome) => {
                 let decider = Sender::new(peer, *decider);
                 self.run_for_decider(decider, |kernel| kernel.receive_outcome(promise, outcome));
             }
             Item::Origin(promise, origin) => self.set_origin(promise, origin),
             Item::Rejections(page) => self.queue_rejections(peer, *page),
+            Item::RelayedRejections(host, page) => self.queue_rejections(host, *page),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
             Item::Receipt(promise) => self.settle_promise(promise, Ok(vatwork_abi::Value::null())),
             Item::ReceiptQuery { target, receipt } => self.answer_receipt_query(target, receipt),

@@ -78,6 +78,11 @@ impl Kernel {
             Item::Rejections(page) => {
                 page.promises.iter().try_for_each(|promise| self.validate_resolvable(*promise))
             }
+            Item::RelayedRejections(_, page) => page.promises.iter().try_for_each(|promise| {
+                require_condition(promise.shard == peer && !promise.is_monitor, || {
+                    format!("promise={promise} has no resolver, or no record in shard={peer}")
+                })
+            }),
             Item::Subscribe(promise) => {
                 self.validate_shard(promise.shard)?;
                 self.validate_identity(Identity::Promise(*promise))
@@ -115,6 +120,7 @@ impl Kernel {
             | Item::RecordAnswer(_)
             | Item::ProbesLost
             | Item::RejectionReceipt(..)
+            | Item::RelayedRejectionReceipt(..)
             | Item::TrailerMarker(_)
             | Item::HopCount(_)
             | Item::Origin(..)

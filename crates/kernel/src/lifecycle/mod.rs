@@ -14,7 +14,7 @@ mod record_sample;
 mod rejection_queues;
 pub mod rejections;
 mod restore_hooks;
-mod retry_window;
+pub mod retry_window;
 pub mod spawn;
 mod start_budget;
 pub mod sweeper;

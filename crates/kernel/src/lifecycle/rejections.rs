@@ -29,8 +29,8 @@ use crate::{
 };
 
 const SCANNED_ROW_COUNT: usize = 256;
-/// Reading ahead stops at a page for each destination, or at this many rows.
-const MAX_WINDOW_ROW_COUNT: usize = 16_384;
+/// Reading ahead stops at a burst for each destination, or at this many rows.
+const MAX_WINDOW_ROW_COUNT: usize = 65_536;
 
 /// Promises of one shard that `component` was deciding when its `incarnation` ended.
 #[derive(Debug, Serialize, Deserialize)]
@@ -75,6 +75,8 @@ pub struct RejectionWindow {
     is_full: bool,
     /// Part of the window is already rejected, so it has to end where it did then.
     is_resumed: bool,
+    /// How many more resolvers of the first destination leave without further credit.
+    remaining_burst_count: usize,
     resolvers: BTreeMap<ShardId, VecDeque<(LocalName, HeldResolver)>>,
 }
 
@@ -89,7 +91,13 @@ impl RejectionWindow {
         Self { unread, is_resumed: cursor.is_some(), ..Self::default() }
     }
 
-    fn read_page(&mut self, store: &mut Store, job: &Sweep, incarnation: Incarnation) {
+    fn read_page(
+        &mut self,
+        store: &mut Store,
+        job: &Sweep,
+        incarnation: Incarnation,
+        burst_length: usize,
+    ) {
         for (key, entry) in store.scan_bounded_page::<EntryKey>(&mut self.unread, SCANNED_ROW_COUNT)
         {
             self.read_count += 1;
@@ -103,8 +111,7 @@ impl RejectionWindow {
                 self.resolvers.entry(destination).or_default().push_back((key.1, held));
             }
         }
-        let capacity =
-            (self.resolvers.len() * REJECTION_PAGE_LENGTH as usize).min(MAX_WINDOW_ROW_COUNT);
+        let capacity = (self.resolvers.len() * burst_length).min(MAX_WINDOW_ROW_COUNT);
         self.is_full = self.unread.is_empty() || (!self.is_resumed && self.read_count >= capacity);
     }
 
@@ -113,8 +120,10 @@ impl RejectionWindow {
         let Some(mut destination) = self.resolvers.first_entry() else { return Vec::new() };
         let count = destination.get().len().min(limit);
         let resolvers = destination.get_mut().drain(..count).collect();
+        self.remaining_burst_count = self.remaining_burst_count.saturating_sub(count);
         if destination.get().is_empty() {
             destination.remove();
+            self.remaining_burst_count = 0;
         }
         resolvers
     }
@@ -152,15 +161,24 @@ impl Kernel {
     ) -> (usize, TaskState) {
         // A termination causes no retries.
         let is_paced = incarnation != WHOLE_HOLDER;
-        if is_paced && let Err(review_time) = self.get_rejection_credit(component) {
+        let is_in_burst = (self.sweeper.windows.get(&component))
+            .is_some_and(|window| window.remaining_burst_count > 0);
+        if is_paced
+            && !is_in_burst
+            && let Err(review_time) = self.get_rejection_credit(component)
+        {
             return (0, TaskState::IdleUntil(review_time));
         }
+        let burst_length = self.get_burst_length(component) as usize;
         let window = self.sweeper.windows.remove(&component);
         let mut window = window.unwrap_or_else(|| RejectionWindow::new(job));
         if !window.is_full {
-            window.read_page(&mut self.store, job, incarnation);
+            window.read_page(&mut self.store, job, incarnation, burst_length);
             self.sweeper.windows.insert(component, window);
             return (0, TaskState::Ready);
+        }
+        if !is_in_burst {
+            window.remaining_burst_count = burst_length;
         }
         let limit = self.config.sweep_step_row_count.min(REJECTION_PAGE_LENGTH as usize);
         let resolvers = window.pop_resolvers(limit);

@@ -5,10 +5,13 @@
 //! sides can serve them, whatever their speed and their load. A side that makes no progress for
 //! [`RETRY_STALL_TIMEOUT`] holds no slots.
 //!
+//! A shard that [relays](super::rejection_queues) its rejections divides them among its subscribers. It therefore gets
+//! a *burst* of one page for each of those, so that their frames, commits and segments of retries are as full as any.
+//!
 //! The window is only as long as keeps the component busy: each receipt lengthens it while few retries
 //! are queued, and otherwise shortens it. See `journal/design/{rejection-receipts,quiet-upgrades}.md`.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use vatwork_types::{MonotonicTime, ShardId};
 
 use crate::{
@@ -16,12 +19,20 @@ use crate::{
     identity::HolderId,
     scheduler::{Task, TaskKind, WorkClass},
     tuning::{
-        MAX_RETRY_WINDOW_LENGTH, MIN_RETRY_WINDOW_LENGTH, REJECTION_PAGE_LENGTH,
-        RETRY_STALL_TIMEOUT, TARGET_RETRY_QUEUE_LENGTH,
+        MAX_BURST_PAGE_COUNT, MAX_RETRY_WINDOW_LENGTH, MIN_RETRY_WINDOW_LENGTH,
+        REJECTION_PAGE_LENGTH, RETRY_STALL_TIMEOUT, TARGET_RETRY_QUEUE_LENGTH,
     },
 };
 
-/// The rejections that one shard has yet to deliver.
+/// `source` has delivered `count` rejections of promises whose records are in `record_shard`.
+#[derive(Clone, Copy)]
+pub struct Receipt {
+    pub source: ShardId,
+    pub record_shard: ShardId,
+    pub count: u64,
+}
+
+/// The rejections that one shard and its subscribers have yet to deliver.
 #[derive(Default)]
 struct Destination {
     slot_count: u64,
@@ -34,6 +45,8 @@ struct Destination {
 #[derive(Default)]
 struct RetryWindow {
     destinations: FxHashMap<ShardId, Destination>,
+    /// The `record_shard` and the `source` of each receipt.
+    receipt_paths: FxHashSet<(ShardId, ShardId)>,
     /// The sum of their slots, and the most that one has.
     rejection_count: u64,
     largest_count: u64,
@@ -49,6 +62,12 @@ struct RetryWindow {
 }
 
 impl RetryWindow {
+    /// A page for each shard that delivers a destination's rejections, on average.
+    fn get_burst_length(&self) -> u64 {
+        let page_count = self.receipt_paths.len().checked_div(self.destinations.len()).unwrap_or(0);
+        (page_count as u64).clamp(1, MAX_BURST_PAGE_COUNT) * REJECTION_PAGE_LENGTH
+    }
+
     /// The slots of the queued retries, of which `deferred_count` wait in segments.
     fn count_retry_slots(&mut self, now: MonotonicTime, deferred_count: u64) -> u64 {
         let queued_count = self.inbox_count + deferred_count;
@@ -89,7 +108,8 @@ impl RetryWindow {
     /// A receipt for `count` rejections has arrived, while retries hold `retry_count` slots.
     fn adjust_length(&mut self, count: u64, retry_count: u64) {
         let max_added_length = MAX_RETRY_WINDOW_LENGTH - MIN_RETRY_WINDOW_LENGTH;
-        self.added_length = match retry_count < TARGET_RETRY_QUEUE_LENGTH {
+        let target_count = TARGET_RETRY_QUEUE_LENGTH.max(self.get_burst_length());
+        self.added_length = match retry_count < target_count {
             true => (self.added_length + count.div_ceil(2)).min(max_added_length),
             false => self.added_length.saturating_sub(count.div_ceil(2)),
         };
@@ -153,12 +173,20 @@ impl Kernel {
         }
     }
 
-    /// `shard` has delivered `count` rejections of `component`. Their retries are queued here, or follow.
-    pub(crate) fn record_receipt(&mut self, component: HolderId, shard: ShardId, count: u64) {
+    /// How many rejections of `component` leave for one shard whenever it has credit.
+    pub(super) fn get_burst_length(&self, component: HolderId) -> u64 {
+        let window = self.sweeper.retry_windows.0.get(&component);
+        window.map_or(REJECTION_PAGE_LENGTH, RetryWindow::get_burst_length)
+    }
+
+    /// The retries of the receipt's rejections are queued here, or follow.
+    pub(crate) fn record_receipt(&mut self, component: HolderId, receipt: Receipt) {
+        let Receipt { source, record_shard, count } = receipt;
         let deferred_count =
             self.channels.deferred.count_messages(component.to_component(self.shard));
         self.update_retry_window(component, |window, now| {
-            window.add_receipt(now, shard, count);
+            window.receipt_paths.insert((record_shard, source));
+            window.add_receipt(now, record_shard, count);
             let retry_count = window.count_retry_slots(now, deferred_count);
             window.adjust_length(count, retry_count);
         });

@@ -295,6 +295,9 @@ impl Kernel {
             Subscriber::ComponentFollower(resolver, component) => {
                 self.notify_follower(promise, resolver, Some(component))
             }
+            Subscriber::Shard(shard) if self.relay_rejection(shard, promise) => {
+                self.adjust_promise(promise, -1)
+            }
             Subscriber::Shard(shard) => {
                 if let Some(origin) = self.find_origin(promise) {
                     self.send_item(shard, Item::Origin(promise, origin));

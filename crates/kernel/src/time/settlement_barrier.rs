@@ -232,13 +232,15 @@ impl Kernel {
                 read_count += 1;
                 let reach = match self.store.get(PromiseKey(promise)) {
                     Some(row) if row.outcome.is_none() && promise.shard == self.shard => {
-                        next_promise = row.wait_state.as_ref().and_then(|state| state.get_awaited());
+                        next_promise =
+                            row.wait_state.as_ref().and_then(|state| state.get_awaited());
                         Reach::AnyUnsettledPromise
                     }
                     _ => Reach::Watchers(promise),
                 };
                 let origin = barrier.find_reaching_origin(reach, *origin_end);
-                if let Some(origin) = origin.or((read_count > read_limit).then_some(oldest_origin)) {
+                if let Some(origin) = origin.or((read_count > read_limit).then_some(oldest_origin))
+                {
                     return SearchResult::Reached(origin);
                 }
             }

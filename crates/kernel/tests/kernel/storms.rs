@@ -1,5 +1,7 @@
 //! An upgrade's rejections and their retries, and the fan-out of one promise. All times are simulated.
 
+mod moved_waiters;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
