@@ -30,7 +30,13 @@ pub const MIN_BULK_DELAY: std::time::Duration = std::time::Duration::from_millis
 
 /// While several classes have work, each one's share of the time is the inverse of its factor here.
 /// The order is that of [`WorkClass`](crate::scheduler::WorkClass).
-pub const CLASS_COST_FACTORS: [u64; 4] = [1, 4, 12, 12];
+pub const CLASS_COST_FACTORS: [u64; 6] = [1, 4, 12, 12, 8, 8];
+
+/// A shard exports at most this many components at once, and imports at most as many. Further moves wait before their
+/// components are stopped, so a pause and the wait of a message behind an image do not grow with their number.
+pub const MAX_TRANSFER_COUNT: usize = 4;
+/// A move counts toward that limit for at most this long, so an unavailable shard or a large image stops no other.
+pub const TRANSFER_SLOT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The most rejections of an upgrade that are not delivered, or whose retries are not served. At
 /// 100,000 retries/s it covers a round trip of 80 ms to the waiters.

@@ -39,21 +39,39 @@ pub trait LeaderStateMachine {
 pub struct SliceBudget {
     /// For work that a caller waits for.
     pub foreground: Duration,
+    /// For the images of moving components, and for flushes. A caller can wait for these too, but
+    /// they come in bursts that must not displace calls.
+    pub system: Duration,
     pub background: Duration,
 }
 
 impl SliceBudget {
     /// What a worker divides between its shards before it reads its sockets again. A call waits for
-    /// up to four turns. The ratio is the share that each kind gets while both have work.
-    pub const TURN: Self =
-        Self { foreground: Duration::from_micros(1500), background: Duration::from_micros(500) };
+    /// up to four turns. The ratio is the share that each kind gets while all have work.
+    pub const TURN: Self = Self {
+        foreground: Duration::from_micros(1500),
+        system: Duration::from_micros(400),
+        background: Duration::from_micros(500),
+    };
 }
 
 /// What the steps of a slice cost: their time, and a charge for the bytes that they wrote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SliceReport {
     pub foreground_cost: Duration,
+    pub system_cost: Duration,
     pub background_cost: Duration,
+}
+
+impl SliceReport {
+    /// The cost of the work that a caller may wait for.
+    pub fn get_urgent_cost(self) -> Duration {
+        self.foreground_cost + self.system_cost
+    }
+
+    pub fn get_total_cost(self) -> Duration {
+        self.get_urgent_cost() + self.background_cost
+    }
 }
 
 /// One log entry, and the outputs that depend on it.

@@ -356,7 +356,7 @@ impl SliceRunner for Leader {
     fn run_slice(&mut self, now: Now, budget: SliceBudget) -> SliceReport {
         let report = self.get_machine_mut().as_dyn_mut().run_slice(now, budget);
         self.batch.add_slice(now.monotonic, report);
-        self.load.slice_cost += report.foreground_cost;
+        self.load.slice_cost += report.get_urgent_cost();
         report
     }
 }

@@ -44,9 +44,9 @@ impl OpenBatch {
     }
 
     pub fn add_slice(&mut self, now: MonotonicTime, report: SliceReport) {
-        self.cost += report.foreground_cost + report.background_cost;
+        self.cost += report.get_total_cost();
         self.first_slice_time.get_or_insert(now);
-        if !report.foreground_cost.is_zero() {
+        if !report.get_urgent_cost().is_zero() {
             self.mark_urgent(now);
         }
     }

@@ -1,7 +1,8 @@
 //! Divides each turn of a worker between the shards that it leads.
 //!
-//! Foreground and background work each have a budget and a fair queue of their own. So a shard's
-//! calls never wait for its share of background work, and background work cannot starve.
+//! Foreground, system and background work each have a budget and a fair queue of their own. So a
+//! shard's calls never wait for its share of the other two, those have one share of the worker however
+//! many shards have any, and none can starve.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -18,6 +19,8 @@ const BACKGROUND_SLICE_BUDGET: Duration = Duration::from_micros(200);
 /// Background work yields until it is this far behind its share, which takes 10 s of saturation. It
 /// cannot yield for ever, because foreground work also produces garbage.
 const MAX_BACKGROUND_DEFICIT: Duration = Duration::from_millis(2700);
+/// A step that seems longer than this was preempted, for which no later move or flush is to wait.
+const MAX_SYSTEM_DEBT: Duration = Duration::from_millis(4);
 
 /// What the scheduler needs of a [`Leader`](super::leader::Leader).
 pub trait SliceRunner {
@@ -30,7 +33,10 @@ pub trait SliceRunner {
 #[derive(Default)]
 pub struct ShardScheduler {
     foreground: FairQueue<ShardId>,
+    system: FairQueue<ShardId>,
     background: FairQueue<ShardId>,
+    /// What system steps have cost beyond their budgets.
+    system_debt: Duration,
     /// What background steps have cost beyond their budgets while foreground work waited.
     background_debt: Duration,
     /// Whether the previous turn used its whole foreground budget.
@@ -63,10 +69,9 @@ impl ShardScheduler {
         read_clock: &impl Fn() -> Now,
     ) {
         let (turn, none) = (SliceBudget::TURN, SliceBudget::default());
-        let create_budget = |foreground| SliceBudget { foreground, ..none };
-        let cost =
-            share_budget(&mut self.foreground, leaders, read_clock, turn.foreground, create_budget);
-        self.was_turn_full = cost >= turn.foreground;
+        let report = self.run_urgent_slices(leaders, read_clock);
+        let cost = report.get_urgent_cost();
+        self.was_turn_full = report.foreground_cost >= turn.foreground;
         if !self.was_turn_full {
             self.background_debt = Duration::ZERO;
         }
@@ -92,6 +97,35 @@ impl ShardScheduler {
             false => self.background_deficit.saturating_sub(cost),
         };
     }
+
+    /// Alternates between foreground and system work, so that an event which waits for a flush is
+    /// still delivered in the batch that has queued it.
+    fn run_urgent_slices(
+        &mut self,
+        leaders: &mut BTreeMap<ShardId, impl SliceRunner>,
+        read_clock: &impl Fn() -> Now,
+    ) -> SliceReport {
+        let (turn, none, mut report) =
+            (SliceBudget::TURN, SliceBudget::default(), SliceReport::default());
+        loop {
+            let budget = turn.foreground.saturating_sub(report.foreground_cost);
+            let create_budget = |foreground| SliceBudget { foreground, ..none };
+            report.foreground_cost +=
+                share_budget(&mut self.foreground, leaders, read_clock, budget, create_budget);
+            let budget = turn.system.saturating_sub(self.system_debt + report.system_cost);
+            let create_budget = |system| SliceBudget { system, ..none };
+            let cost = share_budget(&mut self.system, leaders, read_clock, budget, create_budget);
+            report.system_cost += cost;
+            if cost.is_zero() {
+                break;
+            }
+        }
+        // The debt also counts on a worker with spare time, whose next turn follows at once. Its
+        // calls thus get a turn, and their entry leaves, between two long steps.
+        let debt = (self.system_debt + report.system_cost).saturating_sub(turn.system);
+        self.system_debt = debt.min(MAX_SYSTEM_DEBT);
+        report
+    }
 }
 
 fn is_due(leader: &impl SliceRunner, now: Now) -> bool {
@@ -106,6 +140,9 @@ fn share_budget(
     budget: Duration,
     create_budget: impl Fn(Duration) -> SliceBudget,
 ) -> Duration {
+    if budget.is_zero() {
+        return Duration::ZERO;
+    }
     let mut now = read_clock();
     for (&shard, leader) in &*leaders {
         match is_due(leader, now) {
@@ -123,7 +160,7 @@ fn share_budget(
             .filter(|leader| is_due(&**leader, now))
             .map(|leader| leader.run_slice(now, create_budget(share)))
             .unwrap_or_default();
-        let cost = report.foreground_cost + report.background_cost;
+        let cost = report.get_total_cost();
         total_cost += cost;
         // A slice that ends within its budget has no more work of this kind.
         if cost < share {
@@ -144,6 +181,8 @@ mod tests {
     struct BusyShard {
         step_costs: [Duration; 2],
         total_costs: [Duration; 2],
+        system_step_cost: Duration,
+        system_cost: Duration,
         /// The foreground work of a shard that has no endless supply.
         call_count: u32,
     }
@@ -159,15 +198,22 @@ mod tests {
             }
             let budgets = [budget.foreground, budget.background];
             let [foreground_cost, background_cost] = [0, 1].map(|index| {
-                let (step_cost, mut cost) = (self.step_costs[index], Duration::ZERO);
-                while cost < budgets[index] && !step_cost.is_zero() {
-                    cost += step_cost;
-                }
+                let cost = run_steps(self.step_costs[index], budgets[index]);
                 self.total_costs[index] += cost;
                 cost
             });
-            SliceReport { foreground_cost, background_cost }
+            let system_cost = run_steps(self.system_step_cost, budget.system);
+            self.system_cost += system_cost;
+            SliceReport { foreground_cost, system_cost, background_cost }
         }
+    }
+
+    fn run_steps(step_cost: Duration, budget: Duration) -> Duration {
+        let mut cost = Duration::ZERO;
+        while cost < budget && !step_cost.is_zero() {
+            cost += step_cost;
+        }
+        cost
     }
 
     fn create_shards(step_costs_us: &[[u64; 2]]) -> BTreeMap<ShardId, BusyShard> {
@@ -193,6 +239,24 @@ mod tests {
         {
             let turn_count = shard.total_costs.iter().sum::<Duration>().div_duration_f64(budget);
             assert!((980.0..1020.0).contains(&turn_count), "turn_count={turn_count}");
+        }
+    }
+
+    #[test]
+    fn system_work_of_all_shards_has_one_share_whatever_its_steps_cost() {
+        for (shard_count, step_cost_us) in [(1, 5), (1, 4000), (2, 250), (20, 1000)] {
+            let mut shards = create_shards(&vec![[0, 0]; shard_count + 1]);
+            shards.get_mut(&ShardId(0)).unwrap().step_costs[0] = Duration::from_micros(5);
+            for shard in shards.values_mut().skip(1) {
+                shard.system_step_cost = Duration::from_micros(step_cost_us);
+            }
+            let mut scheduler = ShardScheduler::default();
+            (0..2000).for_each(|_| scheduler.run_slices(&mut shards, &read_clock));
+            let foreground_cost = shards[&ShardId(0)].total_costs[0];
+            for shard in shards.values().skip(1) {
+                let ratio = (shard.system_cost * shard_count as u32).div_duration_f64(foreground_cost);
+                assert!((0.25..0.28).contains(&ratio), "shard_count={shard_count} ratio={ratio}");
+            }
         }
     }
 

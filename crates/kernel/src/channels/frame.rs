@@ -212,6 +212,8 @@ pub fn edit_frame_items(
 /// `P` is a segment's payload: owned when sending, borrowed when receiving.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Frame<P> {
+    /// A hint that a segment holds an [`Item::Image`]. It comes first, so that a receiver need not decode the rest.
+    pub has_image_pages: bool,
     /// Cumulative acknowledgement: the sender has committed every segment before this one.
     pub next_inbound_sequence: u64,
     /// The sequence numbers of the sender's epoch, and of its `Channel::peer_epoch`.
@@ -270,6 +272,10 @@ impl Frame<Bytes> {
 }
 
 impl<'a> Frame<&'a [u8]> {
+    pub fn has_image_pages(bytes: &[u8]) -> bool {
+        bytes.starts_with(&[FRAME_VERSION, u8::from(true)])
+    }
+
     /// Returns `None` for a malformed frame or an unknown version.
     pub fn from_bytes(bytes: &'a [u8]) -> Option<Self> {
         postcard::from_bytes(bytes.strip_prefix(&[FRAME_VERSION])?).ok()

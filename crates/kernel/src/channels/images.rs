@@ -6,7 +6,7 @@
 use vatwork_types::ShardId;
 
 use super::{frame::Item, link::WindowKind};
-use crate::Kernel;
+use crate::{Kernel, tuning::BULK_STEP_BYTES};
 
 impl Kernel {
     /// If not, an acknowledgement of `peer` follows.
@@ -24,10 +24,17 @@ impl Kernel {
         while let Some(chunk) = self.take_missing_chunk(peer, item) {
             self.append_item(peer, &chunk, None);
         }
+        if let Some(keys) = self.list_prefetched_keys(item) {
+            self.store.prefetch_rows(&keys);
+        }
         self.announce_item(peer, item);
         let kind = WindowKind::Images;
         let capacity = (kind, kind.get_capacity_bytes(self.config.flow_credit_bytes));
         self.channels.get_link_mut(peer).reserve_bytes(capacity, None, byte_count);
         self.append_item(peer, item, None);
+        // The receiver applies a segment in one step.
+        if byte_count >= BULK_STEP_BYTES {
+            self.store_open_segment(peer);
+        }
     }
 }

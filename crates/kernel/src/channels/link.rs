@@ -85,6 +85,8 @@ pub struct Link {
     prompt_ack_end: u64,
     /// The same for [`Signals::needs_exit_ack`].
     exit_ack_end: u64,
+    /// No segment from this one on is known to hold a page of an image.
+    image_end: u64,
 
     /// Received since the last acknowledgement.
     unacknowledged_bytes: usize,
@@ -177,6 +179,9 @@ impl Link {
         summary.targets.extend(item.get_message().map(|message| message.target).filter(is_counted));
         summary.targets.extend(item.iter_held_bodies().map(Identity::Body));
         *chunk_bytes += item.get_chunk_bytes();
+        if matches!(item, Item::Image(_)) {
+            self.image_end = self.outbox.end + 1;
+        }
         summary.senders.extend(sender.filter(|sender| summary.senders.last() != Some(sender)));
         *deferrable_item_count += u64::from(is_deferrable(item));
         self.has_foreground_work |= !(can_wait(item) || matches!(item, Item::Charge(..)));
@@ -224,6 +229,10 @@ impl Link {
                 || self.in_transit_bytes >= MAX_TRANSIT_BYTES / 2;
         }
         (first_sequence, payloads)
+    }
+
+    pub fn may_have_image_pages(&self, first_sequence: u64) -> bool {
+        first_sequence < self.image_end
     }
 
     /// Whether [`Self::transmit_segments`] would return any.

@@ -336,10 +336,12 @@ impl Kernel {
             ..link.take_signals()
         };
         self.channels.urgent_peers.extend(link.can_transmit().then_some(peer));
+        let has_image_pages = !segments.is_empty() && link.may_have_image_pages(first_sequence);
         if !segments.is_empty() {
             self.channels.schedule_tick(now);
         }
         Frame {
+            has_image_pages,
             next_inbound_sequence,
             sender_epoch: self.names.get_epoch() as u32,
             receiver_epoch: peer_epoch,

@@ -4,62 +4,75 @@
 //! but their items would contradict its reference counts, so it drops those that name a later epoch.
 //! Frames from before the sender's [forced recovery](crate::forced_recovery) are dropped too.
 
+use std::ops::Range;
+
 use vatwork_types::ShardId;
 
 use crate::{
     Kernel,
-    channels::frame::{Frame, Item, decode_items},
+    channels::frame::{Frame, Item, Signals, decode_items},
     identity::{HolderId, Sender},
     storage::{rows::Garbage, schema::ChannelKey},
 };
 
 impl Kernel {
-    /// A malformed frame is treated as lost.
-    pub(crate) fn receive_frame(&mut self, peer: ShardId, bytes: &[u8]) {
-        let Some(frame) = Frame::from_bytes(bytes) else { return };
+    /// Applies the segments with `segment_indexes`, and returns whether the frame has later ones. The signals precede
+    /// the first. A malformed frame is treated as lost.
+    pub(crate) fn receive_frame(&mut self, peer: ShardId, bytes: &[u8], segment_indexes: Range<usize>) -> bool {
+        let Some(frame) = Frame::from_bytes(bytes) else { return false };
         if frame.receiver_epoch > self.names.get_epoch() as u32
             || frame.sender_epoch < self.get_fence(peer)
         {
-            return;
+            return false;
         }
         self.channels.set_producer(HolderId::KERNEL);
-        self.receive_acknowledgement(peer, frame.next_inbound_sequence);
-        if frame.signals.has_deferred_segments {
+        let Signals { needs_prompt_ack, needs_exit_ack, .. } = frame.signals;
+        if segment_indexes.start == 0 {
+            self.receive_acknowledgement(peer, frame.next_inbound_sequence);
+            self.receive_signals(peer, frame.signals);
+        }
+        let has_more = segment_indexes.end < frame.segments.len();
+        let segments = (frame.first_sequence..u64::MAX).zip(frame.segments);
+        for (sequence, payload) in segments.take(segment_indexes.end).skip(segment_indexes.start) {
+            self.receive_segment(peer, frame.sender_epoch, sequence, payload);
+        }
+        if !has_more && (needs_prompt_ack || needs_exit_ack) {
+            self.acknowledge_promptly(peer, needs_prompt_ack);
+        }
+        has_more
+    }
+
+    fn receive_signals(&mut self, peer: ShardId, signals: Signals) {
+        if signals.has_deferred_segments {
             let retransmit_time = self.now.monotonic + self.config.retransmit_timeout;
             self.channels.get_link_mut(peer).record_deferral(retransmit_time);
         }
-        self.disk_limits.set_peer_level(self.now.monotonic, peer, frame.signals.disk_level);
-        self.receive_load_report(peer, frame.signals.load_percent);
-        self.receive_placement_report(peer, frame.signals.placement_report);
-        for (module, exit_count) in frame.signals.early_exit_counts {
+        self.disk_limits.set_peer_level(self.now.monotonic, peer, signals.disk_level);
+        self.receive_load_report(peer, signals.load_percent);
+        self.receive_placement_report(peer, signals.placement_report);
+        for (module, exit_count) in signals.early_exit_counts {
             self.receive_early_exits(module, exit_count);
         }
-        if frame.signals.has_gap {
+        if signals.has_gap {
             self.channels.restart_transmission(peer);
         }
-        for (key, refusal) in frame.signals.refusals {
+        for (key, refusal) in signals.refusals {
             self.downstream.record_refusal(key, refusal, self.now.monotonic);
         }
-        for ((component, sink), size) in frame.signals.queue_sizes {
+        for ((component, sink), size) in signals.queue_sizes {
             self.receive_queue_report(component, sink, size);
         }
-        for ((holder, sink), message_bytes) in frame.signals.size_queries {
+        for ((holder, sink), message_bytes) in signals.size_queries {
             self.answer_size_query(peer, holder, sink, message_bytes);
         }
-        for ((component, shard), quota_bytes) in frame.signals.exceeded_quotas {
+        for ((component, shard), quota_bytes) in signals.exceeded_quotas {
             self.receive_remote_quota(shard, component, quota_bytes);
         }
-        for signal in frame.signals.trees {
+        for signal in signals.trees {
             self.receive_tree_signal(peer, signal);
         }
-        for holder in frame.signals.quota_queries {
+        for holder in signals.quota_queries {
             self.send_remote_quota(peer, Sender::new(peer, holder));
-        }
-        for (sequence, payload) in (frame.first_sequence..u64::MAX).zip(frame.segments) {
-            self.receive_segment(peer, frame.sender_epoch, sequence, payload);
-        }
-        if frame.signals.needs_prompt_ack || frame.signals.needs_exit_ack {
-            self.acknowledge_promptly(peer, frame.signals.needs_prompt_ack);
         }
     }
 

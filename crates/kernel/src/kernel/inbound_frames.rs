@@ -3,14 +3,18 @@
 //! A frame is normally applied as it arrives. Once frames have used their part of a turn, or before
 //! the first epoch is committed, each waits for a task of its source. So the peers take turns, and a
 //! burst from all of them holds the thread no longer than any other work.
+//!
+//! A frame with pages of an image always waits, for a task of the class `Transfer` that applies one segment at a
+//! time. The later frames of its source wait behind it, and are then applied as usual.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{collections::{BTreeMap, VecDeque}, ops::Range};
 
 use bytes::Bytes;
 use vatwork_types::ShardId;
 
 use super::Kernel;
 use crate::{
+    channels::frame::Frame,
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     tuning::{IMMEDIATE_FRAME_TIME_NS, STEP_TIME_NS},
 };
@@ -22,9 +26,19 @@ struct QueuedFrame {
     payload: Bytes,
     /// The service time of its arrival.
     arrival_us: u64,
+    class: WorkClass,
+    applied_segment_count: usize,
 }
 
 impl QueuedFrame {
+    fn new(payload: Bytes, arrival_us: u64) -> Self {
+        let class = match Frame::has_image_pages(&payload) {
+            true => WorkClass::Transfer,
+            false => WorkClass::Foreground,
+        };
+        Self { payload, arrival_us, class, applied_segment_count: 0 }
+    }
+
     /// A payload can be a slice of a larger packet, which it keeps in memory.
     fn estimate_size(&self) -> usize {
         self.payload.len() + 2048
@@ -43,13 +57,17 @@ pub struct InboundFrames {
 impl InboundFrames {
     /// A timer that is due later than this may have to follow a message in a waiting frame.
     pub fn find_oldest_arrival_us(&self) -> Option<u64> {
-        self.find_oldest_frame().map(|(arrival_us, _)| arrival_us)
+        self.queues.values().map(|queue| queue[0].arrival_us).min()
     }
 
-    /// Returns its `arrival_us` and its source.
-    fn find_oldest_frame(&self) -> Option<(u64, ShardId)> {
-        let queues = self.queues.iter();
-        queues.filter_map(|(source, queue)| Some((queue.front()?.arrival_us, *source))).min()
+    /// Among the sources whose first frame is foreground work, the one that has waited longest.
+    fn find_oldest_foreground_source(&self) -> Option<ShardId> {
+        let queues = self.queues.iter().filter(|(_, queue)| queue[0].class == WorkClass::Foreground);
+        queues.min_by_key(|(_, queue)| queue[0].arrival_us).map(|(source, _)| *source)
+    }
+
+    fn find_first_frame(&mut self, source: ShardId) -> Option<&mut QueuedFrame> {
+        self.queues.get_mut(&source)?.front_mut()
     }
 
     fn can_apply_immediately(&self, source: ShardId) -> bool {
@@ -76,16 +94,25 @@ impl InboundFrames {
 
 impl Kernel {
     pub(super) fn apply_or_queue_frame(&mut self, source: ShardId, payload: Bytes) {
-        if self.has_epoch() && self.inbound_frames.can_apply_immediately(source) {
+        if self.has_epoch()
+            && self.inbound_frames.can_apply_immediately(source)
+            && !Frame::has_image_pages(&payload)
+        {
             let start_ns = self.read_clock_ns();
-            self.apply_frame(source, &payload);
+            self.apply_frame(source, &payload, 0..usize::MAX);
             self.inbound_frames.immediate_time_ns += self.read_clock_ns() - start_ns;
             return;
         }
         // An early frame may hold messages that were sent in time while the shard had no leader.
         let arrival_us = if self.has_epoch() { self.get_service_time_us() } else { 0 };
-        self.inbound_frames.push_frame(source, QueuedFrame { payload, arrival_us });
-        self.wake_task(Task::for_shard(TaskKind::Frames(source), WorkClass::Foreground));
+        self.inbound_frames.push_frame(source, QueuedFrame::new(payload, arrival_us));
+        self.wake_frame_task(source);
+    }
+
+    fn wake_frame_task(&mut self, source: ShardId) {
+        if let Some(&mut QueuedFrame { class, .. }) = self.inbound_frames.find_first_frame(source) {
+            self.wake_task(Task::for_shard(TaskKind::Frames(source), class));
+        }
     }
 
     /// Begins a slice: the oldest waiting frames get what arrivals have left of the frames' time.
@@ -94,28 +121,39 @@ impl Kernel {
     pub(super) fn apply_waiting_frames(&mut self) {
         let mut time_ns = std::mem::take(&mut self.inbound_frames.immediate_time_ns);
         while time_ns < IMMEDIATE_FRAME_TIME_NS
-            && let Some((_, source)) = self.inbound_frames.find_oldest_frame()
+            && let Some(source) = self.inbound_frames.find_oldest_foreground_source()
         {
             let start_ns = self.read_clock_ns();
-            self.run_frame_step(source);
+            self.run_frame_step(source, WorkClass::Foreground);
             time_ns += self.read_clock_ns() - start_ns;
         }
     }
 
-    pub(super) fn run_frame_step(&mut self, source: ShardId) -> TaskState {
-        let Some(payload) = self.inbound_frames.pop_payload(source) else { return TaskState::Idle };
-        self.apply_frame(source, &payload);
-        TaskState::from_readiness(self.inbound_frames.queues.contains_key(&source))
+    pub(super) fn run_frame_step(&mut self, source: ShardId, class: WorkClass) -> TaskState {
+        let frame = self.inbound_frames.find_first_frame(source);
+        let Some(frame) = frame.filter(|frame| frame.class == class) else { return TaskState::Idle };
+        let start = frame.applied_segment_count;
+        let end = if class == WorkClass::Transfer { start + 1 } else { usize::MAX };
+        frame.applied_segment_count = end;
+        let payload = frame.payload.clone();
+        if !self.apply_frame(source, &payload, start..end) {
+            self.inbound_frames.pop_payload(source);
+        }
+        self.wake_frame_task(source);
+        TaskState::Idle
     }
 
-    /// While replication is far behind, frames are dropped; their senders repeat them.
-    fn apply_frame(&mut self, source: ShardId, payload: &[u8]) {
-        if self.store.get_unapplied_bytes() / 2 <= self.config.max_unapplied_bytes {
-            self.receive_frame(source, payload);
-            if !self.is_replication_congested() {
-                self.run_settlements(2 * STEP_TIME_NS);
-            }
+    /// Returns whether the frame has segments after `segment_indexes`. While replication is far behind, frames are
+    /// dropped; their senders repeat them.
+    fn apply_frame(&mut self, source: ShardId, payload: &[u8], segment_indexes: Range<usize>) -> bool {
+        if self.store.get_unapplied_bytes() / 2 > self.config.max_unapplied_bytes {
+            return false;
         }
+        let has_more = self.receive_frame(source, payload, segment_indexes);
+        if !self.is_replication_congested() {
+            self.run_settlements(2 * STEP_TIME_NS);
+        }
+        has_more
     }
 }
 
@@ -128,7 +166,7 @@ mod tests {
         let (mut frames, source) = (InboundFrames::default(), ShardId(1));
         for index in 0..3 {
             let payload = vec![index; MAX_QUEUED_BYTES / 2].into();
-            frames.push_frame(source, QueuedFrame { payload, arrival_us: index.into() });
+            frames.push_frame(source, QueuedFrame::new(payload, index.into()));
         }
         assert!(frames.can_apply_immediately(ShardId(2)));
         for index in 0..2 {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use vatwork_types::{
     MonotonicTime, Now,
     inspect::ShardStatistics,
@@ -37,18 +38,15 @@ impl Kernel {
         let (mut totals, mut report) = (self.read_usage(), SliceReport::default());
         let max_turn_count =
             self.scheduler.get_turn_count().saturating_add(self.config.max_slice_event_count);
+        let mut classes = SmallVec::from_buf(WorkClass::ALL);
         while self.scheduler.get_turn_count() < max_turn_count
             && !self.lifecycle.has_unmeasured_pause()
         {
-            let has_foreground_budget = report.foreground_cost < budget.foreground;
-            let classes = match (has_foreground_budget, report.background_cost < budget.background)
-            {
-                (true, true) => &WorkClass::ALL[..],
-                (true, false) => &[WorkClass::Foreground],
-                (false, true) => &WorkClass::BACKGROUND,
-                (false, false) => break,
-            };
-            let Some(step) = self.scheduler.begin_step(classes, totals) else { break };
+            classes.retain(|class| {
+                let (limit, cost) = class.select_account(budget, &mut report);
+                *cost < limit
+            });
+            let Some(step) = self.scheduler.begin_step(&classes, totals) else { break };
             let task = step.task;
             let state = self.run_task_step(task);
             self.free_new_garbage();
@@ -58,11 +56,8 @@ impl Kernel {
                 self.batch.request_commit();
             }
             self.activity.add_cpu_time(task.owner, usage.time_ns, self.now.monotonic);
-            let cost = Duration::from_nanos(usage.get_cost_ns().max(MIN_STEP_COST_NS));
-            match task.class {
-                WorkClass::Foreground => report.foreground_cost += cost,
-                _ => report.background_cost += cost,
-            }
+            *task.class.select_account(budget, &mut report).1 +=
+                Duration::from_nanos(usage.get_cost_ns().max(MIN_STEP_COST_NS));
         }
         report
     }
@@ -96,7 +91,9 @@ impl LeaderStateMachine for Kernel {
         if self.names.needs_new_epoch() && self.epoch_batch_number.is_none() {
             self.propose_epoch();
         }
-        self.apply_waiting_frames();
+        if !(budget.foreground + budget.background).is_zero() {
+            self.apply_waiting_frames();
+        }
         self.run_channel_tick();
         self.run_clock_checkpoint();
         self.expire_letter_report();

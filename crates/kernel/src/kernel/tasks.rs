@@ -54,7 +54,7 @@ impl Kernel {
             | TaskKind::ReferenceTrees
             | TaskKind::SenderQueries
             | TaskKind::SwitchScan => self.run_ordering_step(task),
-            TaskKind::Frames(source) => self.run_frame_step(source),
+            TaskKind::Frames(source) => self.run_frame_step(source, task.class),
             TaskKind::Garbage => self.run_garbage_step(),
             TaskKind::HeldTimers if task.class == WorkClass::Retry => {
                 self.run_watcher_search_step(task)

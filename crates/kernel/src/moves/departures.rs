@@ -29,8 +29,9 @@ const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 const GARBAGE_TIMEOUT_MARGIN: Duration = Duration::from_secs(5);
 /// A longer `max_pause` is for the transfer of the rows, and not for an unavailable shard.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(5);
-/// Separates the offers to a destination that is compiling.
-const OFFER_DELAY: Duration = Duration::from_millis(20);
+/// A quarter of the wait so far, within these bounds, separates the offers to a destination that is not ready.
+const MIN_OFFER_DELAY: Duration = Duration::from_millis(20);
+const MAX_OFFER_DELAY: Duration = Duration::from_millis(200);
 /// How often a move checks the conditions whose end wakes no task, while its component runs.
 const REVIEW_DELAY: Duration = Duration::from_millis(5);
 /// The same while the component is stopped. Answers and acknowledgements wake the task at once.
@@ -200,7 +201,11 @@ impl Kernel {
             return;
         }
         match answer {
-            Ok(None) => departure.offer_time = Some(self.now.monotonic + OFFER_DELAY),
+            Ok(None) => {
+                let now = self.now.monotonic;
+                let wait = (now + PREPARATION_TIMEOUT).duration_since(departure.deadline);
+                departure.offer_time = Some(now + (wait / 4).clamp(MIN_OFFER_DELAY, MAX_OFFER_DELAY));
+            }
             Ok(request) => departure.request = request,
             Err(cause) => {
                 departure.failure =
@@ -302,7 +307,10 @@ impl Kernel {
             departure.phase = Phase::Preparation;
         }
         if departure.phase == Phase::Preparation {
+            let has_room = self.moves.export_slots.has_room(id, self.now.monotonic);
+            wait_for(!has_room, "the exports of other components")?;
             self.check_preparation(component, departure)?;
+            self.moves.export_slots.acquire_slot(id, self.now.monotonic);
             self.moves.stopped.insert(component);
             departure.deadline = self.now.monotonic + departure.max_pause.min(MAX_HOLD_TIME);
             (departure.phase, departure.stop_unix_us) = (Phase::Stop, self.now.unix_us);
@@ -415,6 +423,10 @@ impl Kernel {
         let route = Route { state: RouteState::InTransfer, ..self.store.routes.get_route(id) };
         self.store.set_route(id, route);
         self.introduce_shard(id, destination);
+        let hold_us = self.now.unix_us.saturating_sub(stop_unix_us);
+        tracing::info!(
+            shard = %self.shard, component = %id, hold_us, member_count = members.len(), "exporting a component"
+        );
         members.insert(self.shard);
         let arrival = Arrival {
             source: self.shard,
@@ -437,6 +449,7 @@ impl Kernel {
         let route = Route { state: RouteState::Held, ..self.store.routes.get_route(component) };
         self.store.set_route(component, route);
         self.moves.stopped.remove(&self.get_holder_id(component));
+        self.moves.export_slots.release_slot(component);
         self.moves.last_export_unix_us = Some(self.now.unix_us);
         self.send_move_signal(route.host, component, MoveSignal::Handover);
     }
@@ -495,6 +508,7 @@ impl Kernel {
             Phase::Stop => self.begin_release(id),
             Phase::Hold => self.release_component(id, departure.members),
         }
+        self.moves.export_slots.release_slot(id);
         self.end_image_preparation(component);
         self.record_move_end(component, false);
         if let Requester::Admin { .. } = departure.requester {

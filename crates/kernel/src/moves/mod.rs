@@ -13,6 +13,7 @@
 //! | `departures` | The source: offers the component, stops it, and exports it or aborts. |
 //! | `arrivals` | The destination: answers the offer, and resumes the component. |
 //! | `accepted_offers` | Ends the moves to a shard that has begun to drain. |
+//! | `transfer_slots` | Limits the concurrent exports and imports of a shard. |
 //! | `routes` | Spreads a hold and its release through the tree. |
 //! | `held_messages` | The messages that wait for a release. |
 //! | `exits` | Tells the home of a termination elsewhere. |
@@ -44,6 +45,7 @@ mod missing_outcomes;
 pub mod policy;
 mod requests;
 mod routes;
+mod transfer_slots;
 
 use std::collections::BTreeMap;
 
@@ -58,6 +60,7 @@ use self::{
     image::{ImageOffer, ImageRequest},
     policy::MoveHint,
     routes::HoldAnswer,
+    transfer_slots::TransferSlots,
 };
 use crate::{
     Kernel,
@@ -77,7 +80,7 @@ const MOVE_TASK: Task = Task::for_shard(TaskKind::Moves, WorkClass::Foreground);
 #[derive(Debug, Serialize, Deserialize)]
 pub enum MoveSignal {
     Offer(AttemptId, ImageOffer, Option<MoveHint>),
-    /// `None` while the destination compiles a module. The source then repeats its offer.
+    /// `None` while the destination compiles a module, or has no free slot. The source then repeats its offer.
     OfferAnswer(AttemptId, Result<Option<ImageRequest>, String>),
     /// Goes from the source to its children and to the home, and then along every edge of the tree.
     Hold {
@@ -125,6 +128,8 @@ pub struct Moves {
     needs_withdrawals: bool,
     pub held_queues: HeldQueues,
     images: image::Images,
+    export_slots: TransferSlots,
+    import_slots: TransferSlots,
     /// The unread rows of that table.
     missing_outcomes: KeyRange,
     /// The components that begin no delivery.
@@ -206,7 +211,11 @@ impl Kernel {
                 self.end_lost_image(component)
             }
             MoveSignal::Withdrawal => self.receive_withdrawal(peer, component),
-            MoveSignal::Cancellation => _ = self.store.remove(AcceptedOfferKey(peer, component)),
+            MoveSignal::Cancellation => {
+                if self.store.remove(AcceptedOfferKey(peer, component)).is_some() {
+                    self.moves.import_slots.release_slot(component);
+                }
+            }
             MoveSignal::Loss => self.receive_loss(component),
             MoveSignal::SourceLost => self.cancel_arrival(peer, component),
             MoveSignal::Handover => self.finish_arrival(component),

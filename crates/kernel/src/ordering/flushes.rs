@@ -166,7 +166,7 @@ impl Flushes {
 }
 
 fn get_flush_task(component: HolderId) -> Task {
-    Task::new(TaskKind::Flushes, component, WorkClass::Foreground)
+    Task::new(TaskKind::Flushes, component, WorkClass::Flush)
 }
 
 impl Kernel {

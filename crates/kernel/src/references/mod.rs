@@ -143,14 +143,18 @@ impl Kernel {
             || self.find_exported_count(identity).is_some_and(|count| *count > 0)
     }
 
+    /// The keys of other shards' objects in `item`, if it has enough slots for a scan. Objects that were created
+    /// together have adjacent keys.
+    pub(crate) fn list_prefetched_keys(&self, item: &Item) -> Option<Vec<RemoteObjectKey>> {
+        item.iter_slots().nth(MIN_PREFETCHED_SLOT_COUNT - 1)?;
+        let find_key = |slot: &Identity| slot.to_remote_key(self.shard, &self.store.routes);
+        Some(item.iter_slots().filter_map(find_key).collect())
+    }
+
     /// Gives a local count to each slot of an `item` that arrived from `source`.
     pub(crate) fn adopt_slots(&mut self, source: ShardId, item: &Item) {
-        if item.iter_slots().nth(MIN_PREFETCHED_SLOT_COUNT - 1).is_some() {
-            // Objects that were created together have adjacent keys.
-            let keys = item
-                .iter_slots()
-                .filter_map(|slot| slot.to_remote_key(self.shard, &self.store.routes));
-            self.store.prefetch_absence(&Vec::from_iter(keys));
+        if let Some(keys) = self.list_prefetched_keys(item) {
+            self.store.prefetch_absence(&keys);
         }
         item.iter_slots().for_each(|slot| self.adopt_identity(source, slot));
         item.iter_bodies().for_each(|body| self.adjust_body(body, 1));

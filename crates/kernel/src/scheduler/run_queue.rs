@@ -25,7 +25,7 @@ struct RunnableTask {
 
 #[derive(Default)]
 pub struct RunQueue {
-    classes: [ClassQueue; 4],
+    classes: [ClassQueue; WorkClass::ALL.len()],
     runnable_tasks: FxHashMap<Task, RunnableTask>,
     /// The earliest wake time of each task, and the same in order.
     timers: FxHashMap<Task, (MonotonicTime, Owners)>,
@@ -159,7 +159,7 @@ mod tests {
         for class in WorkClass::ALL {
             queue.wake_task(Task::for_shard(TaskKind::Sweep, class), Owners::default);
         }
-        let mut costs = [0; 4];
+        let mut costs = [0; WorkClass::ALL.len()];
         for _ in 0..10_000 {
             let index = run_step(&mut queue, &WorkClass::ALL).class as usize;
             costs[index] += CLASS_COST_FACTORS[index];
@@ -201,7 +201,7 @@ mod tests {
         queue.wake_task(ALARMS, Owners::default);
         queue.wake_task(Task::for_shard(TaskKind::Sweep, WorkClass::Sweep), Owners::default);
         let wait = queue.find_oldest_wait();
-        run_step(&mut queue, &WorkClass::BACKGROUND);
+        run_step(&mut queue, &[WorkClass::Sweep]);
         assert_eq!(queue.find_oldest_wait(), wait);
         run_step(&mut queue, &[WorkClass::Foreground]);
         assert_ne!(queue.find_oldest_wait(), wait);

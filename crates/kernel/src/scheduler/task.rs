@@ -1,12 +1,14 @@
 //! The units of work that the scheduler knows.
 
-use vatwork_types::{MonotonicTime, ShardId};
+use std::time::Duration;
+
+use vatwork_types::{MonotonicTime, ShardId, state_machine::{SliceBudget, SliceReport}};
 
 use crate::{identity::HolderId, tuning::BYTE_COST_NS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum WorkClass {
-    /// What a caller waits for. Every other class is background work.
+    /// Calls, results, timers and administration.
     Foreground,
     /// The rejections of an upgrade, the calls that they cause, and migrations.
     Retry,
@@ -14,11 +16,30 @@ pub enum WorkClass {
     Sweep,
     /// Freeing unreferenced rows.
     Garbage,
+    /// Exporting and importing the images of moving components.
+    Transfer,
+    /// The flushes of watches and dependencies, of which one termination can cause thousands.
+    Flush,
 }
 
 impl WorkClass {
-    pub const ALL: [Self; 4] = [Self::Foreground, Self::Retry, Self::Sweep, Self::Garbage];
-    pub const BACKGROUND: [Self; 3] = [Self::Retry, Self::Sweep, Self::Garbage];
+    pub const ALL: [Self; 6] =
+        [Self::Foreground, Self::Retry, Self::Sweep, Self::Garbage, Self::Transfer, Self::Flush];
+
+    /// Selects the budget that the class uses, and its cost so far.
+    pub fn select_account(
+        self,
+        budget: SliceBudget,
+        report: &mut SliceReport,
+    ) -> (Duration, &mut Duration) {
+        match self {
+            Self::Foreground => (budget.foreground, &mut report.foreground_cost),
+            Self::Transfer | Self::Flush => (budget.system, &mut report.system_cost),
+            Self::Retry | Self::Sweep | Self::Garbage => {
+                (budget.background, &mut report.background_cost)
+            }
+        }
+    }
 }
 
 /// Each has a step function in `kernel/tasks.rs`.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque, hash_map::Entry};
 use rustc_hash::FxHashMap;
 use vatwork_types::ComponentId;
 
-use super::{BulkWindow, Task};
+use super::{BulkWindow, Task, TaskKind};
 use crate::{
     identity::HolderId,
     trees::Owners,
@@ -37,8 +37,14 @@ pub struct WriteWindows {
     overdrawn_roots: BTreeMap<Root, bool>,
 }
 
+/// All exports share one window. In that of its spawn tree, an export would hold the deliveries of the whole tree.
+const EXPORT_ROOT: Root = HolderId { counter: u64::MAX, ..HolderId::KERNEL };
+
 fn get_root(task: Task, owners: &[ComponentId]) -> Root {
-    owners.first().map_or(task.owner, |root| HolderId::from_home(*root))
+    match task.kind {
+        TaskKind::ImageExport => EXPORT_ROOT,
+        _ => owners.first().map_or(task.owner, |root| HolderId::from_home(*root)),
+    }
 }
 
 impl WriteWindows {
@@ -121,7 +127,7 @@ mod tests {
     use vatwork_types::ShardId;
 
     use super::*;
-    use crate::scheduler::{TaskKind, WorkClass};
+    use crate::scheduler::WorkClass;
 
     fn create_task(counter: u64) -> Task {
         let owner = HolderId { counter, ..HolderId::KERNEL };

@@ -307,6 +307,10 @@ impl<K: Key> TableCache<K> {
         }
     }
 
+    pub fn has_row(&mut self, key: &K) -> bool {
+        self.find_index(key).is_ok()
+    }
+
     /// Saves the read of a row that the overlay is known to lack.
     pub fn mark_absent(&mut self, key: K) {
         if let Err(hash) = self.find_index(&key) {

@@ -193,6 +193,19 @@ impl Store {
         }
     }
 
+    /// Caches with one scan those rows of `keys` that are adjacent to the first, which saves a read of each.
+    pub fn prefetch_rows<K: Key>(&mut self, keys: &[K]) {
+        let cache = K::select_cache(&mut self.caches);
+        let missing_keys = keys.iter().filter(|key| !cache.has_row(key));
+        let mut encoded_keys = Vec::from_iter(missing_keys.map(K::to_bytes));
+        encoded_keys.sort_unstable();
+        let [start, .., last] = &encoded_keys[..] else { return };
+        let mut range = KeyRange { start: start.clone(), end: [&last[..], &[0]].concat() };
+        for (key, row) in self.scan_bounded_page::<K>(&mut range, encoded_keys.len()) {
+            self.cache_scanned_row(&key, &row);
+        }
+    }
+
     /// Saves the read of a row that the caller knows to be absent.
     pub fn mark_absent<K: Key>(&mut self, key: K) {
         K::select_cache(&mut self.caches).mark_absent(key);

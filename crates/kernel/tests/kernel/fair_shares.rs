@@ -175,7 +175,7 @@ fn dropped_collection_of_many_names_is_freed_in_short_steps() {
     for _ in 0..30 {
         let now = client.now;
         let report = client.get_shard(1).kernel.run_slice(now, SliceBudget::TURN);
-        let cost = report.foreground_cost + report.background_cost;
+        let cost = report.get_total_cost();
         assert!(cost < Duration::from_millis(4), "report={report:?}");
     }
     client.run_until_idle();

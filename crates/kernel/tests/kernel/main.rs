@@ -41,6 +41,7 @@ mod storage_quota;
 mod storms;
 mod streams;
 mod support;
+mod system_share;
 mod termination;
 mod timers;
 mod trades;

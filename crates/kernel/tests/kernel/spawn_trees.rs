@@ -121,7 +121,7 @@ fn run_member(guest: &mut Guest, event: Event) -> GuestResult {
     Ok(Completion::Return(Value::null()))
 }
 
-fn import_capability(client: &mut Client, capability: Capability) -> Slot {
+pub fn import_capability(client: &mut Client, capability: Capability) -> Slot {
     match client.run_operation(SessionOperation::Import(capability)) {
         Response::Imported(name) => Slot(name),
         response => panic!("expected a name, not {response:?}"),
@@ -146,7 +146,7 @@ fn spawn_root(client: &mut Client, growth: Growth) -> Spawned {
     from_value(&client.try_spawn(1, growth.module, growth).unwrap())
 }
 
-fn list_components(client: &mut Client) -> Vec<ComponentSummary> {
+pub fn list_components(client: &mut Client) -> Vec<ComponentSummary> {
     let mut summaries = Vec::<ComponentSummary>::new();
     for shard in Vec::from_iter(client.shards.keys().copied()) {
         let mut after = None;

@@ -85,7 +85,7 @@ impl Export {
     }
 
     fn get_task(&self, component: HolderId) -> Task {
-        let class = if self.is_sent() { WorkClass::Sweep } else { WorkClass::Foreground };
+        let class = if self.is_sent() { WorkClass::Sweep } else { WorkClass::Transfer };
         Task::new(TaskKind::ImageExport, component, class)
     }
 

@@ -127,6 +127,7 @@ impl Kernel {
         self.store.delete(ImageImportKey(component));
         let id = self.get_component_id(component);
         self.moves.images.reservations.remove(&id);
+        self.moves.import_slots.release_slot(id);
         // An earlier stay of the component can have left ranges in which it now has elements.
         self.store.empty_ranges = Default::default();
         self.update_tree_storage(component);

@@ -283,8 +283,12 @@ impl Kernel {
             let (byte_count, expiry_time) = (offer.size.byte_count, now + RESERVATION_TIMEOUT);
             let reservation = ImageReservation { byte_count, expiry_time };
             self.moves.images.reservations.insert(component, reservation);
+            if is_compiling || !self.moves.import_slots.has_room(component, now) {
+                return Poll::Pending;
+            }
+            self.moves.import_slots.acquire_slot(component, now);
         }
-        if is_compiling && request.is_complete() { Poll::Pending } else { Poll::Ready(Ok(request)) }
+        Poll::Ready(Ok(request))
     }
 
     /// The space that the accepted images of components other than `component` leave.

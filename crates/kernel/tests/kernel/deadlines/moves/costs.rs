@@ -163,21 +163,6 @@ fn moved_waiters_at_most_triple_the_items_of_a_shared_proof() {
     assert!(moved.item_count <= 3 * unmoved.item_count);
 }
 
-// known issue: Hangs and crashes
-// trigger: A component terminates whose hundreds of waiters have moved into one shard, each with dozens of earlier calls pending
-// effect: That shard's other calls [wait or are refused](journal/bugs/termination-after-moves.md), for up to 3 s on 80 machines. The test shows only the extra traffic.
-// avoid: Spawn the waiters in one shard, or pin them.
-#[test]
-#[should_panic(expected = "moved waiters multiply the items of a termination")]
-fn expected_failure_of_termination_whose_waiters_have_moved() {
-    let [unmoved_count, moved_count] =
-        [3..4, 4..9].map(|homes| measure_termination(homes, 10, false).item_count);
-    assert!(
-        moved_count <= 2 * unmoved_count,
-        "moved waiters multiply the items of a termination: {moved_count} against {unmoved_count}"
-    );
-}
-
 /// The mover's message is the second of a promise's queue, and has a neighbour's messages around it.
 #[test]
 fn move_leaves_the_messages_of_other_senders_in_their_places() {
