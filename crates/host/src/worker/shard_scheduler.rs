@@ -234,7 +234,7 @@ mod tests {
         let mut scheduler =
             ShardScheduler { background_deficit: 2 * MAX_BACKGROUND_DEFICIT, ..Default::default() };
         (0..2000).for_each(|_| scheduler.run_slices(&mut shards, &read_clock));
-        let SliceBudget { foreground, background } = SliceBudget::TURN;
+        let SliceBudget { foreground, background, .. } = SliceBudget::TURN;
         for (shard, budget) in shards.values().zip([foreground, foreground, background, background])
         {
             let turn_count = shard.total_costs.iter().sum::<Duration>().div_duration_f64(budget);
@@ -254,7 +254,8 @@ mod tests {
             (0..2000).for_each(|_| scheduler.run_slices(&mut shards, &read_clock));
             let foreground_cost = shards[&ShardId(0)].total_costs[0];
             for shard in shards.values().skip(1) {
-                let ratio = (shard.system_cost * shard_count as u32).div_duration_f64(foreground_cost);
+                let ratio =
+                    (shard.system_cost * shard_count as u32).div_duration_f64(foreground_cost);
                 assert!((0.25..0.28).contains(&ratio), "shard_count={shard_count} ratio={ratio}");
             }
         }

@@ -18,7 +18,12 @@ use crate::{
 impl Kernel {
     /// Applies the segments with `segment_indexes`, and returns whether the frame has later ones. The signals precede
     /// the first. A malformed frame is treated as lost.
-    pub(crate) fn receive_frame(&mut self, peer: ShardId, bytes: &[u8], segment_indexes: Range<usize>) -> bool {
+    pub(crate) fn receive_frame(
+        &mut self,
+        peer: ShardId,
+        bytes: &[u8],
+        segment_indexes: Range<usize>,
+    ) -> bool {
         let Some(frame) = Frame::from_bytes(bytes) else { return false };
         if frame.receiver_epoch > self.names.get_epoch() as u32
             || frame.sender_epoch < self.get_fence(peer)

@@ -7,7 +7,10 @@
 //! A frame with pages of an image always waits, for a task of the class `Transfer` that applies one segment at a
 //! time. The later frames of its source wait behind it, and are then applied as usual.
 
-use std::{collections::{BTreeMap, VecDeque}, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use vatwork_types::ShardId;
@@ -62,7 +65,8 @@ impl InboundFrames {
 
     /// Among the sources whose first frame is foreground work, the one that has waited longest.
     fn find_oldest_foreground_source(&self) -> Option<ShardId> {
-        let queues = self.queues.iter().filter(|(_, queue)| queue[0].class == WorkClass::Foreground);
+        let queues =
+            self.queues.iter().filter(|(_, queue)| queue[0].class == WorkClass::Foreground);
         queues.min_by_key(|(_, queue)| queue[0].arrival_us).map(|(source, _)| *source)
     }
 
@@ -131,7 +135,9 @@ impl Kernel {
 
     pub(super) fn run_frame_step(&mut self, source: ShardId, class: WorkClass) -> TaskState {
         let frame = self.inbound_frames.find_first_frame(source);
-        let Some(frame) = frame.filter(|frame| frame.class == class) else { return TaskState::Idle };
+        let Some(frame) = frame.filter(|frame| frame.class == class) else {
+            return TaskState::Idle;
+        };
         let start = frame.applied_segment_count;
         let end = if class == WorkClass::Transfer { start + 1 } else { usize::MAX };
         frame.applied_segment_count = end;
@@ -145,7 +151,12 @@ impl Kernel {
 
     /// Returns whether the frame has segments after `segment_indexes`. While replication is far behind, frames are
     /// dropped; their senders repeat them.
-    fn apply_frame(&mut self, source: ShardId, payload: &[u8], segment_indexes: Range<usize>) -> bool {
+    fn apply_frame(
+        &mut self,
+        source: ShardId,
+        payload: &[u8],
+        segment_indexes: Range<usize>,
+    ) -> bool {
         if self.store.get_unapplied_bytes() / 2 > self.config.max_unapplied_bytes {
             return false;
         }

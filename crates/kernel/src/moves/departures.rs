@@ -204,7 +204,8 @@ impl Kernel {
             Ok(None) => {
                 let now = self.now.monotonic;
                 let wait = (now + PREPARATION_TIMEOUT).duration_since(departure.deadline);
-                departure.offer_time = Some(now + (wait / 4).clamp(MIN_OFFER_DELAY, MAX_OFFER_DELAY));
+                departure.offer_time =
+                    Some(now + (wait / 4).clamp(MIN_OFFER_DELAY, MAX_OFFER_DELAY));
             }
             Ok(request) => departure.request = request,
             Err(cause) => {

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use vatwork_types::{MonotonicTime, ShardId, state_machine::{SliceBudget, SliceReport}};
+use vatwork_types::{
+    MonotonicTime, ShardId,
+    state_machine::{SliceBudget, SliceReport},
+};
 
 use crate::{identity::HolderId, tuning::BYTE_COST_NS};
 

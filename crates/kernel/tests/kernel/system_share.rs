@@ -49,7 +49,8 @@ struct Market {
 impl Market {
     fn new(shard_count: u32) -> Self {
         let mut client = Client::new(shard_count);
-        let methods = ["loop", "spawn", "create", "keep", "call_many", "subscribe", "monitor", "add"];
+        let methods =
+            ["loop", "spawn", "create", "keep", "call_many", "subscribe", "monitor", "add"];
         let manifest = create_manifest(&methods, &["settled", "log_total"], 1);
         let module = client.engine.register_module(manifest, run_member);
         let hub = from_value::<Spawned>(&client.try_spawn(HUB_SHARD, module, ()).unwrap()).root;
@@ -109,7 +110,8 @@ impl Market {
         let (mut work_ns, mut duration) = (read_work_ns(&mut self.client), Duration::ZERO);
         self.client.run_until(|cluster| {
             let previous_ns = std::mem::replace(&mut work_ns, read_work_ns(cluster));
-            duration += Duration::from_nanos(work_ns - previous_ns).max(SliceBudget::TURN.foreground);
+            duration +=
+                Duration::from_nanos(work_ns - previous_ns).max(SliceBudget::TURN.foreground);
             condition(cluster)
         });
         let message_count = self.client.get_statistics(MARKET_SHARD).message_count - initial_count;

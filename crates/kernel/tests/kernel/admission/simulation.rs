@@ -28,8 +28,11 @@ use crate::support::*;
 
 const NODE: NodeId = NodeId(1);
 /// A shard delivers about 6,500 cheap calls a second, or 1,000 that yield once.
-const SLICE_BUDGET: SliceBudget =
-    SliceBudget { foreground: Duration::from_micros(100), system: Duration::from_micros(100), background: Duration::from_micros(100) };
+const SLICE_BUDGET: SliceBudget = SliceBudget {
+    foreground: Duration::from_micros(100),
+    system: Duration::from_micros(100),
+    background: Duration::from_micros(100),
+};
 
 struct Connection {
     frames: BoxStream<'static, ClientFrame>,

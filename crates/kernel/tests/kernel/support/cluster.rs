@@ -109,11 +109,17 @@ impl Shard {
             kernel.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic)
         };
         load.slice_time = now.monotonic;
-        let report =
-            if is_due(kernel) { kernel.run_slice(now, *slice_budget) } else { SliceReport::default() };
+        let report = if is_due(kernel) {
+            kernel.run_slice(now, *slice_budget)
+        } else {
+            SliceReport::default()
+        };
         let mut cost = report.get_urgent_cost();
         // A worker with spare time begins its next turn at once.
-        if report.system_cost >= slice_budget.system && cost < slice_budget.foreground && is_due(kernel) {
+        if report.system_cost >= slice_budget.system
+            && cost < slice_budget.foreground
+            && is_due(kernel)
+        {
             let rest = slice_budget.foreground - cost;
             let budget = SliceBudget { foreground: rest, system: rest, ..SliceBudget::default() };
             cost += kernel.run_slice(now, budget).get_urgent_cost();

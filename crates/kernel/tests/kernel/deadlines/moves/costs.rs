@@ -77,6 +77,8 @@ fn flush_of_a_moved_component_needs_one_item_for_all_its_watches_in_a_former_hos
     assert_eq!(item_counts[0], item_counts[1]);
 }
 
+const WAITER_COUNT: usize = 40;
+
 /// What it takes until each waiter of a market has a contract's proof and rejection.
 #[derive(Debug)]
 struct TerminationCost {
@@ -95,7 +97,6 @@ fn measure_termination(
     is_private: bool,
 ) -> TerminationCost {
     const MARKET_SHARD: u32 = 3;
-    const WAITER_COUNT: usize = 40;
     let mut scenario = Scenario::with_config(8, KernelConfig::default());
     let hub = scenario.spawn_peer(2);
     let contracts = Vec::from_iter((0..contract_count).map(|_| scenario.spawn_peer(MARKET_SHARD)));
@@ -155,12 +156,15 @@ fn frames_of_a_private_proof_do_not_grow_with_the_watches_of_moved_waiters() {
     assert!(4 * many.frame_bytes <= 5 * few.frame_bytes, "few={few:?} many={many:?}");
 }
 
-/// The limit only detects growth: the factor was 3.5 before moved waiters saved a round trip, and has never been 2.
+/// A flush takes two items, and four through a former host. The rejection comes through that host too, so it misses
+/// the flush of the proof.
 #[test]
-fn moved_waiters_at_most_triple_the_items_of_a_shared_proof() {
+fn shared_proof_takes_a_constant_number_of_items_for_each_waiter() {
     let [unmoved, moved] = [3..4, 4..9].map(|homes| measure_termination(homes, 10, false));
-    println!("moved={moved:?} unmoved={unmoved:?}");
-    assert!(moved.item_count <= 3 * unmoved.item_count);
+    assert!(
+        unmoved.item_count <= 3 * WAITER_COUNT && moved.item_count <= 9 * WAITER_COUNT,
+        "moved={moved:?} unmoved={unmoved:?}"
+    );
 }
 
 /// The mover's message is the second of a promise's queue, and has a neighbour's messages around it.
