@@ -122,6 +122,7 @@ open bugs.
 - [Recovering from a rolled-back or empty disk](design/recovery-rule.md)
 - [Reference trees and the flush of senders](design/reference-trees.md)
 - [Stored pages of rejections, receipts, and yielding to an overloaded foreground](design/rejection-receipts.md)
+- [A storm after moves: relayed pages and bursts](design/relayed-rejections.md)
 - [The proof of release 0.4 on separate machines](design/release-proof-0.4.md)
 - [A command states its end state](design/repeated-commands.md)
 - [Memory over repeated runs](design/repeated-runs.md)

@@ -13,6 +13,7 @@ The fan-out of an upgrade's rejection is paced by its retries, so it lasts as lo
 - Ignoring an upgrade's fan-out was the other option, since an ordered timer may pass such a rejection. It would not help against a large fan-out of a result, and it was [undone before](../design/storm-batching.md#fan-out).
 
 **Test.** `timer_of_a_component_with_many_watchers_waits_only_for_a_fan_out_that_reaches_one` in the kernel's `storms.rs`. Without the fix, the unrelated timer fired after 1,718 of 4,000 retries.
+On real nodes, the original script then measured a longest gap of 111 ms between heartbeats of 100 ms.
 
 **Cost.** While a cascade is pending, each group of due timers reads its component's watchers and their promises once, in the background.
 A chain of more than 256 followers within the shard is still assumed to be reached, and so is every unsettled promise while a monitor or a retried call's result is being served.
