@@ -84,6 +84,7 @@ open bugs.
 - [Idempotency keys at their target](design/keys-at-their-target.md)
 - [Keys in transit](design/keys-in-transit.md)
 - [Large arguments](design/large-payloads.md)
+- [Which voter leads](design/leader-choice.md)
 - [Release tokens, expiry, and the audit of operators' calls](design/least-authority.md)
 - [The lifecycle workload](design/lifecycle-workload.md)
 - [Inputs that cost far more than their size](design/limits.md)
@@ -191,6 +192,7 @@ open bugs.
 - [A restart hid a dead letter from the alert](design/unreported-dead-letters.md)
 - [Tail latency during the hub upgrade](design/upgrade-tail-latency.md)
 - [Where the time goes on 80 machines](design/where-the-time-goes.md)
+- [One measure of load](design/worker-load.md)
 
 ## Bugs
 
@@ -360,6 +362,7 @@ open bugs.
 - [Late subscriptions withheld a proof](bugs/late-subscriptions-withhold-proof.md)
 - [Timers ran up to 74 s late](bugs/late-timers.md)
 - [Later results extend a join's timeout](bugs/later-results-extend-join-timeout.md)
+- [One saturated node led every shard, beside idle ones](bugs/leaders-gather-on-one-node.md)
 - [A leg that was sent under release 0.2 was cancelled after the upgrade](bugs/leg-sent-under-release-0-2.md)
 - [Termination cancelled a leg to a call that was already answered](bugs/leg-to-answered-call.md)
 - [Termination cancelled a leg whose promise's outcome was still propagating](bugs/leg-to-delayed-answer.md)

@@ -114,7 +114,7 @@ In the second run, the hub's shard received 341 components from 66 shards betwee
 
 1. **Make the handover for starvation consider load.** Transfer one shard at a time, to the voter with the fewest leaderships, and let a saturated node that leads several shards transfer one even if it is CPU-bound.
    [That cost was already known](../design/starved-leaders.md#steal-time-in-short-stalls). It is the first fix, because three shards on one worker also leave less capacity for every burst.
-   `expected_failure_of_saturated_node_that_leads_every_shard` shows the CPU-bound case: the node keeps all three shards for 10 s, and keeps none if it is not CPU-bound. It does not test the choice of successor.
+   [Built in 0.5](leaders-gather-on-one-node.md). An expected failure showed the CPU-bound case: the node keeps all three shards for 10 s, and keeps none if it is not CPU-bound. It does not test the choice of successor.
 2. Limit the concurrent arrivals at a destination, which refuses further moves before their components are paused.
 3. Then repeat the run with `record.py` on every node, and report each slow call's refusals and back-off separately. Change the flushes again only if a termination still saturates a worker with one shard.
 

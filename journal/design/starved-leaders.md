@@ -108,6 +108,8 @@ served 5,000 deliveries a second instead of 3,700, and refused trades. Those mac
 
 ## Details as of 0.4
 
+Since 0.5, [the choice of a successor considers load](leader-choice.md).
+
 Each node also measures the share of the last second that it lost to its machine. Its own load does not count.
 
 | Cause | Lost time, up to 50 ms for each sample | Not measured |
