@@ -1,34 +1,44 @@
-# test: fail
-# known issue: Lost data and wrong answers
-# trigger: A `Decision`'s deadline passes while its component has other messages queued
-# effect: `commit` still succeeds, even for a call that was sent seconds later. All participants agree.
-# avoid: Also compare the time in the method that commits.
-"""`Decision::commit` must fail once the decision's deadline has passed.
+# test: pass
+# test: pass requires=release-0.4 --old-sdk
+"""`Decision::commit` must fail once the decision's deadline has passed, although the deadline's timer has not run.
 
-The market has a backlog from another sender when the deadline is due. A client sends `confirm_trade` 2 s after a
-later deadline in the same shard has aborted its trade. There is no fault. The control has no backlog.
+The market is suspended until after the deadline, and `confirm_trade` is queued before it. With `--old-sdk`, release 0.4
+builds the module. The control resumes the market in time, and the trade must commit.
 """
 
-import time
+import os
+import sys
+from pathlib import Path
 
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
 
+from audit.builds import compile_module
+
 
 def reproduce():
-    module, cluster = build_module("deadline_market"), Cluster(3, shard_count=1)
+    source_path = Path(__file__).parent / "components/deadline_market.rs"
+    if "--old-sdk" in sys.argv:
+        module = compile_module(Path(os.environ["VATWORK_0_4_BINARY"]), source_path)
+    else:
+        module = build_module(source_path.stem)
+    cluster, timeout_ms = Cluster(1, shard_count=1), 600_000 if IS_CONTROL else 3000
     call = cluster.call_method
-    for name in ("market", "witness", "escrow", "feeder"):
+    for name in ("market", "witness", "escrow"):
         cluster.deploy_component(name, module)
-    call("market", "open_trade", id=1, escrow=refer_to("escrow"), timeout_ms=3000)
+    market = cluster.connect_client().open_session(shard=1).import_name("market")
+    call("market", "open_trade", id=1, escrow=refer_to("escrow"), timeout_ms=timeout_ms)
+    cluster.query_json("suspend", "market")
+    confirmation = market.start_call("confirm_trade", id=1)
+    confirmation.wait_for_ack()
     call("witness", "open_trade", id=2, escrow=refer_to("escrow"), timeout_ms=3000)
-    if not IS_CONTROL:
-        call("feeder", "queue_valuations", market=refer_to("market"), message_count=3000, iteration_count=10_000_000)
     # The witness's deadline is later in the same service time, so the market's has passed too.
     assert wait_until(lambda: "2 Aborted" in call("escrow", "get_verdicts"), 30), "the witness did not abort"
-    time.sleep(2)
-    is_committed, lateness_ms = call("market", "confirm_trade", id=1)
+    cluster.query_json("resume", "market")
+    is_committed, lateness_ms = confirmation.wait_for_result(30)
     assert wait_until(lambda: len(call("escrow", "get_verdicts")) == 2, 20), "the escrow lacks a verdict"
-    return is_committed, f"{is_committed=} {lateness_ms=} verdicts={call('escrow', 'get_verdicts')}"
+    verdict = call("escrow", "get_verdicts")[1]
+    expected = (True, "1 Committed(())") if IS_CONTROL else (False, "1 Aborted")
+    return (is_committed, verdict) != expected, f"{is_committed=} {lateness_ms=} {verdict=}"
 
 
 run_reproduction(reproduce)

@@ -1,13 +1,13 @@
 # test: fail
 # known issue: Hangs and crashes
 # trigger: A component has used up its credit for an unavailable or suspended callee
-# effect: Its unordered timers and the deadlines of its decisions wait for that callee.
-# avoid: Give each `Decision` its own contract.
-"""A `Decision`'s deadline must not wait for another shard.
+# effect: Its unordered timers wait for that callee. The deadlines of its decisions do not.
+# avoid: Run a watchdog in a component that sends little.
+"""An unordered timer must not wait for another shard.
 
 The market, the escrow and the feeder share a shard. The market's earlier messages each send a report of 100 kB to an
-archive, whose shard is unavailable. The trade has a deadline of 2 s, and does not involve the archive. With
-`--suspend`, the archive is suspended instead. The control has the same reports and no outage.
+archive, whose shard is unavailable. The market's watchdog is due after 2 s, and does not involve the archive.
+With `--suspend`, the archive is suspended instead. The control has the same reports and no outage.
 """
 
 import sys
@@ -33,21 +33,21 @@ def reproduce():
     elif not IS_CONTROL:
         cluster.query_json("suspend", "archive")
 
-    call("market", "open_trade", id=1, escrow=refer_to("escrow"), timeout_ms=TIMEOUT_S * 1000)
+    call("market", "start_watchdog", escrow=refer_to("escrow"), timeout_ms=TIMEOUT_S * 1000)
     call("feeder", "queue_reports", market=refer_to("market"), message_count=150, byte_count=100_000)
     call("witness", "open_trade", id=2, escrow=refer_to("escrow"), timeout_ms=TIMEOUT_S * 1000)
     assert wait_until(lambda: "2 Aborted" in call("escrow", "get_verdicts"), 20), "the witness did not abort"
-    is_aborted = wait_until(lambda: "1 Aborted" in call("escrow", "get_verdicts"), MAX_LATENESS_S, 0.5)
+    has_alarm = wait_until(lambda: "alarm" in call("escrow", "get_verdicts"), MAX_LATENESS_S, 0.5)
     processed_count, wait = call("market", "get_processed_count"), cluster.query_json("inspect", "market").get("wait")
     if has_outage:
         cluster.start_node(nodes[archive_shard])
     elif not IS_CONTROL:
         cluster.query_json("resume", "archive")
     start_s = time.monotonic()
-    assert wait_until(lambda: "1 Aborted" in call("escrow", "get_verdicts"), 60), "no verdict after the outage"
-    return not is_aborted, (
-        f"{MAX_LATENESS_S} s after the deadline: {is_aborted=} {processed_count=} {wait=}; "
-        f"the verdict came {time.monotonic() - start_s:.1f} s after the archive's return"
+    assert wait_until(lambda: "alarm" in call("escrow", "get_verdicts"), 60), "no alarm after the outage"
+    return not has_alarm, (
+        f"{MAX_LATENESS_S} s after the deadline: {has_alarm=} {processed_count=} {wait=}; "
+        f"the alarm came {time.monotonic() - start_s:.1f} s after the archive's return"
     )
 
 

@@ -57,8 +57,12 @@ pub const RESTORE_HANDLER: &str = "vatwork:on_restore";
 /// The kernel passes any other outcome to that resolver.
 pub const RETRY_HANDLER: &str = "vatwork.retry_on_upgrade";
 
-/// The name of the Rust SDK's handler that aborts a decision at its deadline.
+/// The name of the handler that aborts a decision at its deadline. Its timer's context holds the decision's resolver.
+/// If that timer is cancelled when it is due, the kernel fulfils the resolver with [`ABORTED_DECISION`].
 pub const DECISION_HANDLER: &str = "vatwork.abort_decision";
+
+/// The text that is the value of an aborted decision.
+pub const ABORTED_DECISION: &str = "Aborted";
 
 /// Number of a component's version: 1 after spawn, plus 1 for each committed upgrade.
 pub type Incarnation = u32;

@@ -101,6 +101,7 @@ impl<T: Data> Decision<T> {
     }
 
     fn apply_value(self, value: DecidedValue<T>) -> ResolverStatus {
+        // This must come first: if the deadline has passed, it aborts the decision and makes the resolver stale.
         self.deadline.cancel();
         self.resolver.resolve(value)
     }
@@ -134,5 +135,20 @@ impl<T: Data> HandlerInput for Verdict<T> {
 
     fn describe_outcomes(collector: &mut LayoutCollector) -> TypeIndex {
         Outcome::<DecidedValue<T>>::describe_outcomes(collector)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatwork_abi::codec::encode_value;
+
+    use super::*;
+
+    #[test]
+    fn aborted_value_is_the_one_that_the_kernel_writes() {
+        assert_eq!(
+            encode_value(&DecidedValue::<u64>::Aborted).unwrap(),
+            encode_value(abi::ABORTED_DECISION).unwrap()
+        );
     }
 }

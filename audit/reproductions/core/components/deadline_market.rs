@@ -42,13 +42,17 @@ impl Party {
         self.processed_count
     }
 
-    pub fn queue_valuations(&self, market: PartyRef, message_count: u64, iteration_count: u64) {
-        (0..message_count).for_each(|_| market.compute_valuation(iteration_count).send());
+    pub fn start_watchdog(&self, escrow: PartyRef, timeout_ms: u64) {
+        set_unordered_timer(Duration::from_millis(timeout_ms), Self::handlers().raise_alarm(escrow));
     }
 
-    pub fn compute_valuation(&mut self, iteration_count: u64) {
-        (0..iteration_count).for_each(|index| _ = std::hint::black_box(index));
-        self.processed_count += 1;
+    #[timer]
+    fn raise_alarm(escrow: PartyRef) {
+        escrow.record_alarm().send();
+    }
+
+    pub fn record_alarm(&mut self) {
+        self.verdicts.push("alarm".into());
     }
 
     pub fn queue_reports(&self, market: PartyRef, message_count: u64, byte_count: u32) {

@@ -187,6 +187,7 @@ impl Kernel {
             self.shard,
             version,
             self.now.unix_us,
+            self.get_service_time_us(),
             changes,
         )
     }

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use vatwork_abi::{DECISION_HANDLER, LocalName, NameKind, Reason};
+use vatwork_abi::{LocalName, NameKind, Reason};
 use vatwork_types::MonotonicTime;
 
 use super::sweeper::WHOLE_HOLDER;
@@ -26,7 +26,6 @@ use crate::{
         rows::{Event, Lane, Referent, Sweep, SweepPhase},
         schema::{DependencyKey, EntryKey, SweepKey, WatcherKey},
     },
-    transaction::get_schema_name,
 };
 
 const PAGE_LENGTH: usize = 128;
@@ -170,11 +169,7 @@ impl Kernel {
     fn find_decision(&mut self, component: HolderId, name: LocalName) -> Option<PromiseId> {
         let schemas = self.store.get_component(component).schemas.clone();
         let watcher = self.store.get(WatcherKey(component, name))?;
-        let mut slots = watcher.context.value.slots.iter();
-        let resolver_name = *slots.rfind(|slot| slot.kind == NameKind::Resolver)?;
-        if get_schema_name(&schemas, watcher.handler) != DECISION_HANDLER {
-            return None;
-        }
+        let resolver_name = watcher.find_decision_resolver(&schemas)?;
         match self.store.get(EntryKey(component, resolver_name))?.referent {
             Referent::Resolver(held) => Some(held.resolver.promise),
             _ => None,

@@ -249,7 +249,13 @@ impl Kernel {
         if subscriptions.is_empty() {
             self.release_delayed_results(component, Successor::Timer);
             let event = Event::Notification { watcher: name, proofs: Vec::new() };
-            let lane = if is_ordered { Lane::Timers } else { Lane::UnorderedTimers };
+            let schemas = self.store.get_component(component).schemas.clone();
+            let lane = match self.get_watcher_mut(component, name).find_decision_resolver(&schemas)
+            {
+                _ if is_ordered => Lane::Timers,
+                Some(_) => Lane::Deadlines,
+                None => Lane::UnorderedTimers,
+            };
             self.push_event(component, lane, event);
         } else {
             let summary = self.summarize_outcomes(&subscriptions);

@@ -63,7 +63,7 @@ impl Kernel {
     /// The delivery of the head of `lane` has been discarded. `cause` names the quota.
     pub(crate) fn wait_for_quota(&mut self, component: HolderId, lane: Lane, cause: String) {
         self.close_bypass();
-        if lane == Lane::UnorderedTimers {
+        if matches!(lane, Lane::UnorderedTimers | Lane::Deadlines) {
             // No unordered timer may wait for another, so this one runs again, and waits, as an ordered one.
             let event = self.pop_event(component, lane);
             return self.push_event(component, Lane::Timers, event);

@@ -353,12 +353,18 @@ pub enum Lane {
     Held(u64),
     /// Like `Timers`, but each passes the events that wait for another shard or for a join.
     UnorderedTimers,
+    /// The due deadlines of decisions. They follow no event, because none can commit their decisions any more.
+    Deadlines,
 }
 
 impl Lane {
     /// Whether a due timer follows the earlier events of this lane.
     pub fn precedes_timers(self) -> bool {
-        self.is_held() || matches!(self, Self::Messages(_) | Self::Notifications | Self::Rejections)
+        self.is_held()
+            || matches!(
+                self,
+                Self::Messages(_) | Self::Notifications | Self::Rejections | Self::Deadlines
+            )
     }
 
     pub fn has_timers(self) -> bool {
@@ -371,7 +377,7 @@ impl Lane {
 
     /// Whether its events count against their own component's credit. A held lane can wait for a delivery.
     pub fn has_foreground_notifications(self) -> bool {
-        self.has_timers() || self == Self::Notifications
+        self.has_timers() || matches!(self, Self::Notifications | Self::Deadlines)
     }
 }
 

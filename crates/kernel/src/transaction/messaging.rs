@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use vatwork_abi::{
-    Failure, LocalName, NameKind, Reason, Record, Rejection, ReplyMode, Resolution, SchemaOwner,
-    SyscallResult, Value, limits::MAX_SLOT_COUNT,
+    ABORTED_DECISION, Failure, LocalName, NameKind, Reason, Record, Rejection, ReplyMode,
+    Resolution, SchemaOwner, SyscallResult, Value, limits::MAX_SLOT_COUNT,
 };
 use vatwork_types::ComponentId;
 
@@ -12,7 +12,7 @@ use super::{
     Effect, Reply, Scope, Trap, check_limit, check_method_name, check_name_kind, check_value_size,
 };
 use crate::{
-    delivery::dead_letters::truncate_text,
+    delivery::{dead_letters::truncate_text, routing::create_plain_value},
     identity::{Identity, Message, Resolver, ResolverRole, Sender},
     names::DURABLE,
     promises::{MAX_FORWARD_COUNT, watchers::Trigger},
@@ -229,8 +229,20 @@ impl Scope<'_> {
         let was_pending = is_timer && changes.ended_timers.insert(name);
         if was_pending {
             self.stage_effect(Effect::CancelTimer(name));
+            self.abort_expired_decision(name)?;
         }
         Ok(SyscallResult::Flag(was_pending))
+    }
+
+    /// Does nothing unless `timer` is the deadline of an open decision, and is due.
+    fn abort_expired_decision(&mut self, timer: LocalName) -> Result<(), Trap> {
+        let watcher = self.store.get(WatcherKey(self.holder, timer));
+        let name = (watcher.filter(|watcher| watcher.is_due(self.transaction.service_time_us)))
+            .and_then(|watcher| watcher.find_decision_resolver(&self.transaction.version.schemas));
+        if let Some(resolver) = name.map(|name| self.take_resolver(name)).transpose()?.flatten() {
+            self.stage_effect(Effect::Resolve(resolver, Ok(create_plain_value(ABORTED_DECISION))));
+        }
+        Ok(())
     }
 
     pub(super) fn monitor_object(&mut self, object: LocalName) -> Result<SyscallResult, Trap> {

@@ -195,6 +195,8 @@ pub struct Transaction {
     shard: ShardId,
     version: Version,
     unix_us: u64,
+    /// Like `unix_us`, it is that of the delivery's start.
+    service_time_us: u64,
     trace: Trace,
     /// Inherited by every message that this delivery sends.
     retry: RetryChain,
@@ -228,6 +230,7 @@ impl Transaction {
         shard: ShardId,
         version: Version,
         unix_us: u64,
+        service_time_us: u64,
         changes: Box<Changes>,
     ) -> Self {
         Self {
@@ -235,6 +238,7 @@ impl Transaction {
             shard,
             version,
             unix_us,
+            service_time_us,
             trace: Trace::default(),
             retry: RetryChain::default(),
             reply: Reply::NotExpected,

@@ -1,6 +1,7 @@
 //! A timer runs after every event that its shard had saved for its component when it was due.
 
 mod causal_order;
+mod decisions;
 mod moves;
 mod reference_trees;
 mod slow_backlogs;
