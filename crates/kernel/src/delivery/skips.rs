@@ -21,6 +21,8 @@ use crate::{
 
 /// A waiting event has not trapped. Its number is this plus the sequence number of the letter that it would become.
 const WAIT_NUMBER_OFFSET: u64 = 1_000_000_000_000;
+/// Begins the reason of a suspension if and only if the delivery of an event has caused that.
+const TRAP_PREFIX: &str = "trapped: ";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LastSkip {
@@ -59,7 +61,9 @@ impl Kernel {
         let Status::Suspended { reason, is_caused_by_trap: true } = &row.status else {
             return None;
         };
-        let (lane, cause) = (row.trapped_lane?, reason.clone());
+        // `trapped_lane` outlasts a resumption, after which the restore hook or the module can fail before the event runs.
+        let lane = row.trapped_lane.filter(|_| reason.starts_with(TRAP_PREFIX))?;
+        let cause = reason.clone();
         Some(Poison { lane, trap: self.store.get_usage(component).trap_count, cause })
     }
 
@@ -112,7 +116,7 @@ impl Kernel {
             reply = message.reply.take();
         }
         let sequence = self.store.get_usage(component).last_dead_letter_sequence + 1;
-        let cause = poison.cause.strip_prefix("trapped: ").unwrap_or(&poison.cause);
+        let cause = poison.cause.strip_prefix(TRAP_PREFIX).unwrap_or(&poison.cause);
         let message = truncate_text(format!(
             "skipped as dead letter {sequence}, which can be redelivered: {cause}"
         ));

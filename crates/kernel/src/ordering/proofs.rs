@@ -48,6 +48,8 @@ const MAX_SHARING_EVENT_COUNT: usize = 256;
 /// An upgrade whose arguments contain a proof waits this long for what precedes it, and is then refused.
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(3);
 const ADMIN_REVIEW_DELAY: Duration = Duration::from_millis(5);
+/// Part of the description of a wait for a join. A redelivery recognizes it in the cause of a stored dead letter.
+pub const INCOMPLETE_JOIN: &str = "incomplete join";
 
 /// The lane and the index of an event.
 pub(super) type EventPosition = (Lane, u64);
@@ -545,6 +547,6 @@ impl Kernel {
     fn describe_join(&mut self, component: HolderId, name: LocalName) -> Option<String> {
         let handler = self.store.get(WatcherKey(component, name))?.handler;
         let handler = get_schema_name(&self.store.get_component(component).schemas, handler);
-        Some(format!("the incomplete join with handler={handler} and name={name}"))
+        Some(format!("the {INCOMPLETE_JOIN} with handler={handler} and name={name}"))
     }
 }

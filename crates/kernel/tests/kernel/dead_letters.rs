@@ -3,7 +3,7 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use vatwork_abi::{codec::Slot, services::*, *};
-use vatwork_types::{inspect::*, session::Command};
+use vatwork_types::{inspect::*, request::Response, session::Command};
 
 use crate::{
     channels::read_log,
@@ -45,6 +45,47 @@ fn redelivered_proof_follows_the_messages_that_were_redelivered_before_it() {
     client.call_method::<()>(receiver.admin, RESUME, ());
     client.run_until_idle();
     assert_eq!(read_log(&mut client, receiver.root).last().unwrap(), "5");
+    client.audit_state();
+}
+
+#[test]
+fn redelivered_message_with_a_proof_keeps_its_order_among_the_letters() {
+    let (mut client, is_failing) = (Client::new(2), Rc::new(Cell::new(true)));
+    let is_guest_failing = is_failing.clone();
+    let manifest = create_manifest(&["record"], &[], 1);
+    let module = client.engine.register_module(manifest, move |guest, event| {
+        let Event::Message { arguments, .. } = event else {
+            return guest.write_root(()).map(|()| Completion::Return(Value::null()));
+        };
+        if is_guest_failing.get() {
+            return Err(Interrupt::Trap("requested".into()));
+        }
+        let message = from_value::<(u64, Option<Slot>)>(&arguments).0.to_string();
+        guest.run_syscall(Syscall::Log { level: LogLevel::Info, message })?;
+        Ok(Completion::Return(Value::null()))
+    });
+    let receiver: Spawned = from_value(&client.try_spawn(1, module, ()).unwrap());
+    let peer = client.spawn_service(2);
+    client.call_method::<()>(peer.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+    let Response::Settled(Ok(proof)) = client.run_command(Command::Monitor { object: peer.root.0 })
+    else {
+        panic!("the monitor was not fulfilled");
+    };
+    for index in 0..6 {
+        let arguments = to_value((index, (index == 3).then_some(Slot(proof.slots[0]))));
+        let (target, method) = (receiver.root.0, "record".into());
+        client.run_command(Command::Send { target, method, arguments });
+    }
+    client.run_until_idle();
+
+    is_failing.set(false);
+    client.call_method::<()>(receiver.admin, SUSPEND, ());
+    for letter in client.list_dead_letters(receiver.root) {
+        client.run_command(create_redelivery(receiver.admin, letter.sequence));
+    }
+    client.call_method::<()>(receiver.admin, RESUME, ());
+    client.run_until_idle();
+    assert_eq!(read_log(&mut client, receiver.root), ["0", "1", "2", "3", "4", "5"]);
     client.audit_state();
 }
 

@@ -5,11 +5,14 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 use vatwork_abi::{services::*, *};
 use vatwork_kernel::KernelConfig;
 
-use crate::{channels::read_log, support::*};
+use crate::{channels::read_log, incidents::read_queue, support::*};
 
 /// Registers [`run_service`] with a long hook that logs the generation, or fails while the flag is set.
 fn register_hooked_service(client: &mut Client) -> (ModuleHash, Rc<Cell<bool>>) {
-    let mut manifest = create_service_manifest(1);
+    register_with_hook(client, create_service_manifest(1))
+}
+
+fn register_with_hook(client: &mut Client, mut manifest: Manifest) -> (ModuleHash, Rc<Cell<bool>>) {
     manifest.handlers.push(Schema { name: RESTORE_HANDLER.into(), ..manifest.handlers[0].clone() });
     let is_failing = Rc::new(Cell::new(false));
     let flag = is_failing.clone();
@@ -118,6 +121,28 @@ fn component_serves_nothing_until_its_hook_has_committed() {
     client.call_method::<UpgradeReport>(admin, UPGRADE, create_upgrade(module, ()));
     client.wait_for_response(request_id);
     assert_eq!(read_log(&mut client, root), ["Count(1)", "0"]);
+}
+
+#[test]
+fn event_that_trapped_earlier_cannot_be_skipped_for_a_failure_of_the_hook() {
+    let mut client = Client::new(2);
+    let manifest = Manifest { on_trap: TrapPolicy::Suspend, ..create_service_manifest(1) };
+    let (module, is_failing) = register_with_hook(&mut client, manifest);
+    let Spawned { root, admin } = spawn_module(&mut client, module);
+    client.submit_command(create_call(root, "trap", 1));
+    client.run_until_idle();
+    is_failing.set(true);
+    start_generation(&mut client);
+    assert!(read_queue(&mut client, root).poison_event.is_some());
+
+    client.call_method::<()>(admin, RESUME, ());
+    assert_eq!(read_queue(&mut client, root).poison_event, None);
+    client.try_call(admin, SKIP, SkipArguments { trap: None }).unwrap_err();
+    assert_eq!(client.list_dead_letters(root), []);
+
+    is_failing.set(false);
+    client.call_method::<()>(admin, RESUME, ());
+    assert_eq!(read_queue(&mut client, root).poison_event.unwrap().event.entry_point, "trap");
 }
 
 #[test]
