@@ -13,12 +13,19 @@ It assumed that a power loss leaves an old or a new position. But the file is ov
 Undoing it also undid a correct part, as another model found: the first start of a new format version deleted 0.4's intact file, which hid damage from the time of the upgrade.
 It again deletes only that of a store from before 0.4. `--upgrade` shows the case, and failed without that.
 
-**What should work.** Two slots in separate sectors, written alternately so that the last synced one is never overwritten. A power loss then always leaves a valid slot, and a file without one is damaged. Not tried.
+**Fix.** The file has two slots in separate pages, and the last synced one is never overwritten. A power loss therefore leaves a valid slot.
 
-**Tests.** `admitted/double_damage_erases_commit` is an expected failure.
+That alone would miss damage to only the newer slot, which looks like a torn write. But a slot is written only after the log has been synced beyond the other one. So a log that ends exactly
+at the only valid slot is damaged, as is one without a valid slot or without the file. The exception is a log whose end marker follows its last frame: a later frame would have overwritten that.
 
-## Left open
+The first start of 0.5 converts the file atomically, before it raises the store's version. It keeps 0.4's position, and an invalid or older file becomes the position of an empty log.
 
-A position file that is replaced by an older valid one, together with the log's end, is the disk of an earlier time. A sole replica cannot detect that.
+**Tests.** `erased_commit_is_reported_although_its_synced_position_is_damaged_too` and `admitted/double_damage_erases_commit`, of which the script was seen to fail without the fix.
+`power_loss_that_invalidates_the_written_slot_and_the_end_marker_is_not_damage` and `power_loss_of_every_node_loses_no_acknowledged_message` guard against the first attempt's fault.
 
-A deleted file also hides the damage, as `--deleted` shows. That is not inherent: a store that 0.4 or later has opened has the file, so a missing one could count as invalid.
+**Cost.** One more sync at each start. A damaged slot and a power loss together can make an intact log count as damaged.
+
+## What cannot be detected
+
+A position file that is replaced by an older valid one, together with the log's end, is the disk of an earlier time. So is damage to the newer slot and to only the last of several frames since the older one,
+which needs a node that also has replicated shards: it equals a power loss before that frame. Damage to both before the upgrade is converted as an invalid file of 0.4.

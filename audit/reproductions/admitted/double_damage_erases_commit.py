@@ -1,10 +1,6 @@
 # test: pass requires=release-0.4 --upgrade
-# test: fail
-# test: fail --deleted
-# known issue: Lost data and wrong answers
-# trigger: A sole replica's log tail and its `synced-position` file are both damaged, or that file is deleted
-# effect: It serves without its last commit, and logs no warning.
-# avoid: Use three replicas.
+# test: pass
+# test: pass --deleted
 """A sole replica whose log's end and `synced-position` are both zeroed must not serve without its last call.
 
 The control leaves `synced-position` intact. So does `--upgrade`, in which release 0.4 has written the log.

@@ -32,7 +32,7 @@ use vatwork_kernel::visit_stored_modules;
 use vatwork_storage::{
     BufferedState, LogStore, StateStore,
     rocks::{OpenError, OpenMode, RocksState, StateOptions},
-    segmented_log::{DEFAULT_SEGMENT_BYTES, SegmentedLog, delete_synced_position},
+    segmented_log::{DEFAULT_SEGMENT_BYTES, SegmentedLog, reset_synced_position},
 };
 use vatwork_types::{NodeId, ShardId, abi::ModuleHash, format::FormatVersion};
 
@@ -135,11 +135,11 @@ impl Store {
             expected.cluster_id,
         );
         if header.format_version < FORMAT_VERSION {
-            // Earlier releases may not update this file, so it can be from an undone upgrade.
-            if header.format_version < FormatVersion::V4 {
-                delete_synced_position(&directory.join("log")).with_context(|| {
-                    format!("cannot delete the synced position in {directory:?}")
-                })?;
+            let log_directory = directory.join("log");
+            if header.format_version <= FormatVersion::V4 && log_directory.try_exists()? {
+                // Releases before 0.4 may not update this file, so it can be from an undone upgrade.
+                reset_synced_position(&log_directory, header.format_version == FormatVersion::V4)
+                    .with_context(|| format!("cannot convert the synced position in {directory:?}"))?;
             }
             header.format_version = FORMAT_VERSION;
             write_header(directory, &header)

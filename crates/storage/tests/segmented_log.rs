@@ -22,12 +22,13 @@ use tempfile::{TempDir, tempdir, tempdir_in};
 use vatwork_storage::{
     EntryKind, LogEntry, LogRecord, LogStore, MemoryLog, StoredReplica, is_log_incomplete,
     rocks::{OpenError, OpenMode},
-    segmented_log::{LogSalvage, SegmentedLog},
+    segmented_log::{LogSalvage, SegmentedLog, reset_synced_position},
 };
 use vatwork_types::ShardId;
 
 const SEGMENT_BYTES: u64 = 4096;
 const POSITION_FILE_NAME: &str = "synced-position";
+const SLOT_RANGES: [std::ops::Range<usize>; 2] = [0..20, 4096..4116];
 const SHARDS: [ShardId; 3] = [ShardId(0), ShardId(1), ShardId(u32::MAX)];
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -42,7 +43,7 @@ fn open_log(directory: &Path) -> SegmentedLog {
     SegmentedLog::open(directory, OpenMode::Create, SEGMENT_BYTES).unwrap()
 }
 
-/// Reads only the segments, because a power loss can invalidate the file of the synced position.
+/// Reads only the segments, because a power loss can revert the synced position.
 fn read_files(directory: &Path) -> Files {
     let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
     let entries = entries.filter(|entry| entry.file_name() != POSITION_FILE_NAME);
@@ -57,8 +58,10 @@ fn read_stable_files(directory: &Path) -> Files {
     files
 }
 
+/// Unless `files` has a synced position, that is the start of the log.
 fn write_files(files: &Files) -> TempDir {
     let directory = create_directory();
+    reset_synced_position(directory.path(), false).unwrap();
     files.iter().for_each(|(name, bytes)| fs::write(directory.path().join(name), bytes).unwrap());
     directory
 }
@@ -323,14 +326,60 @@ fn log_is_damaged_exactly_if_it_ends_before_its_synced_position() {
 }
 
 #[test]
-fn corrupt_or_truncated_position_file_is_ignored() {
+fn corrupt_or_truncated_position_file_is_ignored_if_the_log_has_its_end_marker() {
     let (mut files, position) = record_log_states(1).remove(0);
-    for offset in 0..position.len() {
+    for offset in SLOT_RANGES.into_iter().flatten() {
         let mut corrupt_position = position.clone();
         corrupt_position[offset] ^= 0x80;
         for contents in [corrupt_position, position[..offset].to_vec()] {
             files.insert(POSITION_FILE_NAME.into(), contents);
             assert!(recover_contents(&files).is_some(), "offset={offset}");
+        }
+    }
+}
+
+/// Zeroes the frames of `files` that `earlier_files` lacks, and the end marker.
+fn erase_later_frames(files: &mut Files, earlier_files: &Files) {
+    let (name, contents) = earlier_files.first_key_value().unwrap();
+    let marker_offset = contents.windows(8).rposition(|bytes| bytes == &contents[..8]).unwrap();
+    files.get_mut(name).unwrap()[marker_offset..].fill(0);
+}
+
+#[test]
+fn erased_commit_is_reported_although_its_synced_position_is_damaged_too() {
+    let states = record_log_states(4);
+    for [(earlier_files, _), (files, position)] in states.array_windows() {
+        let mut files = files.clone();
+        erase_later_frames(&mut files, earlier_files);
+        for range in SLOT_RANGES.into_iter().chain(std::iter::once(0..position.len())) {
+            let mut position = position.clone();
+            position[range.clone()].fill(0);
+            files.insert(POSITION_FILE_NAME.into(), position);
+            assert!(is_reported_as_damaged(&files), "range={range:?}");
+        }
+        let directory = write_files(&files);
+        fs::remove_file(directory.path().join(POSITION_FILE_NAME)).unwrap();
+        let result = SegmentedLog::open(directory.path(), OpenMode::Existing, SEGMENT_BYTES);
+        assert!(matches!(result, Err(OpenError::Damaged { .. })));
+    }
+}
+
+#[test]
+fn power_loss_that_invalidates_the_written_slot_and_the_end_marker_is_not_damage() {
+    let states = record_log_states(4);
+    for [(_, synced_position), (intact_files, position)] in states.array_windows() {
+        let (mut files, mut position) = (intact_files.clone(), position.clone());
+        erase_later_frames(&mut files, intact_files);
+        for range in SLOT_RANGES {
+            if position[range.clone()] != synced_position[range.clone()] {
+                position[range].fill(0);
+            }
+        }
+        files.insert(POSITION_FILE_NAME.into(), position);
+        let directory = write_files(&files);
+        for _ in 0..2 {
+            let contents = read_contents(&open_log(directory.path()).create_handle(|| ()));
+            assert_eq!(Some(contents), recover_contents(intact_files));
         }
     }
 }

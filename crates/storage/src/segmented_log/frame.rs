@@ -68,6 +68,14 @@ pub(super) fn encode_record(record: LogRecord, frame: &mut Vec<u8>) {
     }
 }
 
+/// An invalid header, which shows that the frame before it was synced. The salt alone could complete a frame from the
+/// file's earlier use. No frame has this length.
+pub(super) fn create_end_marker(salt: u64) -> [u8; HEADER_BYTES] {
+    let mut header = [u8::MAX; HEADER_BYTES];
+    header[..size_of::<u64>()].copy_from_slice(&salt.to_le_bytes());
+    header
+}
+
 /// Fills the first [`HEADER_BYTES`] of `frame`, which will be written at `offset`.
 pub(super) fn encode_header(frame: &mut [u8], salt: u64, offset: u64, header: FrameHeader) {
     let (mut fields, operations) = frame.split_at_mut(HEADER_BYTES);

@@ -29,15 +29,14 @@ use vatwork_types::ShardId;
 
 use self::{
     index::{LogIndex, create_damage_error},
-    position::PositionFile,
+    position::{LogPosition, PositionFile},
     queue::{CommitQueue, SyncCallback},
     recovery::recover_log,
     segment::{Segment, SegmentAllocator},
     writer::LogWriter,
 };
 pub use self::{
-    position::delete_synced_position, salvage::LogSalvage, scrub::LogScrubber,
-    writer::LogStatistics,
+    position::reset_synced_position, salvage::LogSalvage, scrub::LogScrubber, writer::LogStatistics,
 };
 use crate::{
     LogEntry, LogRecord, LogSequence, LogStore, StoredReplica,
@@ -146,6 +145,7 @@ impl SegmentedLog {
         let directory_lock = lock_directory(directory)?;
         if mode == OpenMode::Create && fs::read_dir(directory)?.next().is_none() {
             Segment::create(directory, 0, segment_bytes)?;
+            reset_synced_position(directory, false)?;
         }
         let (index, spares) = recover_log(directory)?;
         let (event_sender, events) = mpsc::channel();
@@ -161,6 +161,7 @@ impl SegmentedLog {
             spare.extend_to_min_bytes()?;
             assert!(allocator.spares.send(spare).is_ok(), "the receiver exists");
         }
+        let position_file = PositionFile::open(directory, LogPosition::from_index(&index))?;
         let shared = Arc::new(SharedLog {
             directory: directory.to_owned(),
             queue: CommitQueue::default(),
@@ -168,7 +169,6 @@ impl SegmentedLog {
             statistics: Mutex::default(),
             sync_interval: Mutex::default(),
         });
-        let position_file = PositionFile::open(directory)?;
         let writer = LogWriter::new(
             shared.clone(),
             position_file,

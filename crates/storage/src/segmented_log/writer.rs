@@ -17,7 +17,7 @@ use std::{
 
 use super::{
     SharedLog,
-    frame::{FrameHeader, HEADER_BYTES, encode_header, encode_record},
+    frame::{FrameHeader, HEADER_BYTES, create_end_marker, encode_header, encode_record},
     index::Location,
     index::LogIndex,
     is_damage,
@@ -113,10 +113,7 @@ impl LogWriter {
     /// that the frame before it was synced, and reports damage to it instead of dropping it as torn.
     fn start_next_frame(&self) -> io::Result<()> {
         let (segment, offset) = self.shared.index.read().get_write_position();
-        // The salt alone could complete a frame from the file's earlier use. No frame has this length.
-        let mut header = [u8::MAX; HEADER_BYTES];
-        header[..size_of::<u64>()].copy_from_slice(&segment.name.salt.to_le_bytes());
-        segment.file.write_all_at(&header, offset)
+        segment.file.write_all_at(&create_end_marker(segment.name.salt), offset)
     }
 
     fn copy_live_values(&mut self, segment_number: u64, extra_bytes: usize) -> io::Result<()> {
