@@ -23,7 +23,16 @@ The messages in a stale replica can come from such a batch too. They become dead
 **Cost.** One small write in each such batch, so events take four writes instead of three, with about 5 bytes for each result. If no batch follows within 50 ms, the deletion takes a commit that nothing waits for.
 A replacement can omit the last few batches of a lagging replica although they had committed.
 
-## Left open
+## A letter for a message that never committed
 
-`recovery/uncommitted_message_becomes_letter` redelivers such a letter. The payee gets 100, and the intact payer keeps its 100. The letter's cause does not tell it from a committed message.
-The script's message is in the queue of a suspended payee. One in an outbox left no letter, probably because the successor's move had used its segment's sequence number.
+A model acting as tester redelivered such a letter. The payee got 100, and the intact payer kept its 100.
+
+We first looked for a way to mark the messages of unconfirmed batches. None is needed. A sender that is intact although the stale replica hosts it has moved away, and a move waits until
+each message of the component is in its target's inbox. So the message has arrived or never committed, and a redelivery is wrong in both cases: a lagging replica's letter paid twice.
+The same holds for the inbox and the dead letters of a component that has moved away, since they moved with it.
+
+**Fix.** Those messages get no letter, unless their target was lost. The sender must have a row in the stale replica, because a redelivery is sent from the letter's shard under its requester's name.
+
+**Test.** `stale_message_gets_no_letter_if_its_sender_and_its_target_have_moved_to_survivors` failed without the fix, and replaces the script, which held.
+
+A letter from a lost sender can still be of a delivery that never committed. No intact state contradicts it, and its cause says that its delivery is unknown.

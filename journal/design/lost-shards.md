@@ -112,8 +112,6 @@ Seeds 0 to 3,999 then passed.
   comparison and serves its stale state, as before. Every remaining disk is then the same as if those commits had never
   happened, so a rule that refused it would refuse every forced recovery. A second model checked this. In its runs
   on real processes, the survivor reissued no component ID or session ID, and kept a revocation that another running node knew.
-- The dead letters of a sender's flow queue precede those of its older outbox. `admitted/replacement_reorders_letters` redelivers messages 23 to 39 before 0 to 22.
-- The stale replica's uncopied audit records are deleted (`admitted/replacement_drops_audit_records`). With only one record the script passed, probably because the first batch had reached a control node's log.
 - The command holds an entry for each reference between shards in memory. It was not run at full scale.
 
 ## Details as of 0.4

@@ -52,7 +52,7 @@ def reproduce():
     if IS_CONTROL:
         commit_reference()
     else:
-        cluster.replace_shard(cluster.get_shard_status(2), send_lost_commit, [], commit_reference)
+        cluster.replace_shard(cluster.get_shard_status(2), send_lost_commit, commit_reference)
     assert cluster.get_events("contract") == [], "the contract is not intact"
     call(*(("bank", "resolve_answer") if HAS_FOLLOWER else ("escrow", "watch_trade")))
     events = wait_until(lambda: cluster.get_events("escrow"), 30)

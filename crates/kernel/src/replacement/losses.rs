@@ -48,6 +48,33 @@ pub fn describe_lost_message(message: &Message, last_state: &str) -> String {
     )
 }
 
+/// Whether a survivor has all rows of `component`. What a stale replica has in its inbox or its dead letters has then
+/// moved with it, has been consumed, or never committed.
+fn is_hosted(survey: &Survey, component: ComponentId) -> bool {
+    let routed = survey.routed_components.get(&component);
+    routed.is_some_and(|routed| matches!(routed.fate, Fate::Hosted { .. }))
+}
+
+/// Whether the sender of `message` has left the stale replica's `shard` for a survivor, and its target has survived too.
+/// A move waits until the component's messages are in their inboxes, so this one has arrived or never committed.
+fn is_superseded(
+    shard: ShardId,
+    reader: &dyn StateReader,
+    survey: &Survey,
+    message: &Message,
+) -> bool {
+    let has_survived = |target: ComponentId| match survey.routed_components.contains_key(&target) {
+        true => is_hosted(survey, target),
+        false => survey.epochs.contains_key(&target.shard),
+    };
+    let sender = message.sender;
+    !sender.holder.is_session()
+        && is_hosted(survey, sender.to_component())
+        // A redelivery is sent from the letter's shard, wherever its requester is.
+        && read_row(reader, ComponentKey(sender.to_holder(shard))).is_some()
+        && message.target.get_component().is_some_and(has_survived)
+}
+
 #[derive(Default)]
 pub struct Losses {
     pub report: LossReport,
@@ -75,7 +102,7 @@ impl Losses {
         }
         losses.read_one_way_results(shard, stale_replica, survey);
         let unacknowledged_count = losses.messages.len();
-        losses.read_dead_letters(shard, stale_replica);
+        losses.read_dead_letters(shard, stale_replica, survey);
         if losses.report.has_stale_replica {
             losses.read_queues(shard, stale_replica, survey);
             losses.describe_stale_replica(shard, stale_replica, survey);
@@ -103,8 +130,7 @@ impl Losses {
     fn read_one_way_results(&mut self, shard: ShardId, reader: &dyn StateReader, survey: &Survey) {
         visit_rows(reader, |key @ OneWayResultKey(promise), result| {
             let component = result.component.to_component(shard);
-            let routed = survey.routed_components.get(&component);
-            let is_hosted = routed.is_some_and(|routed| matches!(routed.fate, Fate::Hosted { .. }));
+            let is_hosted = is_hosted(survey, component);
             if is_hosted && survey.surviving_resolvers.contains_key(&promise) {
                 return;
             }
@@ -120,12 +146,13 @@ impl Losses {
     }
 
     /// Those of an earlier attempt include the unacknowledged messages, which are not added again.
-    fn read_dead_letters(&mut self, shard: ShardId, reader: &dyn StateReader) {
+    fn read_dead_letters(&mut self, shard: ShardId, reader: &dyn StateReader, survey: &Survey) {
         let known_causes = match self.report.has_stale_replica {
             true => BTreeSet::new(),
             false => self.messages.iter().map(|(_, cause)| cause.clone()).collect(),
         };
         visit_rows(reader, |DeadLetterKey(holder, sequence), letter| match letter.event {
+            _ if is_hosted(survey, holder.to_component(shard)) => {}
             Event::Message(message) if holder != HolderId::KERNEL => {
                 self.add_message(
                     *message,
@@ -140,23 +167,21 @@ impl Losses {
         });
     }
 
+    /// Lists each sender's messages to one target oldest first: a message moves from a promise's queue or a hold to the
+    /// flow queue, and from there to the outbox.
     fn read_queues(&mut self, shard: ShardId, reader: &dyn StateReader, survey: &Survey) {
-        visit_rows(reader, |EventKey(..), event| {
-            if let Event::Message(message) = event {
+        visit_rows(reader, |EventKey(holder, ..), event| {
+            if let Event::Message(message) = event
+                && !is_hosted(survey, holder.to_component(shard))
+            {
                 self.add_message(*message, "in its target's queue");
             }
         });
-        visit_rows(reader, |PipelinedKey(..), message| {
-            self.add_message(*message, "waiting for its target promise");
-        });
-        visit_rows(reader, |HeldMessageKey(..), message| {
-            self.add_message(*message, "waiting for the move of its target");
-        });
-        visit_rows(reader, |FlowItemKey(..), item| {
-            item.list_messages()
-                .into_iter()
-                .for_each(|message| self.add_message(message, "in its sender's flow queue"));
-        });
+        let mut add_sent_message = |message: Message, last_state| {
+            if !is_superseded(shard, reader, survey, &message) {
+                self.add_message(message, last_state);
+            }
+        };
         visit_rows(reader, |SegmentKey(peer, sequence), segment| {
             let other_end = survey.channels.get(&(peer, shard));
             if other_end.is_some_and(|channel| sequence < channel.next_inbound_sequence) {
@@ -165,8 +190,19 @@ impl Losses {
             for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
                 item.list_messages()
                     .into_iter()
-                    .for_each(|message| self.add_message(message, "in its sender's outbox"));
+                    .for_each(|message| add_sent_message(message, "in its sender's outbox"));
             }
+        });
+        visit_rows(reader, |FlowItemKey(..), item| {
+            item.list_messages()
+                .into_iter()
+                .for_each(|message| add_sent_message(message, "in its sender's flow queue"));
+        });
+        visit_rows(reader, |HeldMessageKey(..), message| {
+            add_sent_message(*message, "waiting for the move of its target");
+        });
+        visit_rows(reader, |PipelinedKey(..), message| {
+            add_sent_message(*message, "waiting for its target promise");
         });
     }
 

@@ -1,7 +1,7 @@
 //! Replaces shards whose state is lost, while the other shards keep running.
 //!
 //! A replacement has no components. Its rows are those that the lost shard would have if it had
-//! dropped everything but its [idempotency keys and events](retained): the counts that other shards rely on, and outboxes that release all others
+//! dropped everything but its [idempotency keys and events](retained) and its audit records: the counts that other shards rely on, and outboxes that release all others
 //! and reject each promise that it could have settled. The other shards need no repair of their own,
 //! except that they build their [reference trees](crate::ordering::reference_tree::registration) anew, and give up the
 //! components that had [moved] to a lost shard.

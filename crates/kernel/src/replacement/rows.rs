@@ -445,10 +445,9 @@ impl Replacements {
 /// Keeps only the kernel's dead letters with `sequences`, the tables that [stay](ReplacementClass), the epoch, and the count by which the kernel
 /// knows that it must compare its channels.
 fn create_deletion_chunk(stale_header: ShardHeader, sequences: Range<u64>) -> WriteSet {
-    let (settlements, garbage, admin_records) = Default::default();
+    let (settlements, garbage) = Default::default();
     let (schema_version, origin) = (SCHEMA_VERSION, ShardOrigin::UnverifiedReplacement);
-    let header =
-        ShardHeader { schema_version, settlements, garbage, admin_records, origin, ..stale_header };
+    let header = ShardHeader { schema_version, settlements, garbage, origin, ..stale_header };
     let usage = Usage {
         dead_letter_count: sequences.end - sequences.start,
         last_dead_letter_sequence: sequences.end - 1,

@@ -317,7 +317,7 @@ define_tables! {
     /// Present if the shard is restored from a backup.
     29 Lazy Stays Deleted restore: RestoreKey(unit: ()) => RestoreProgress;
     /// Queue of records that the control group has yet to add to the audit log.
-    30 Lazy Stays Deleted admin_records: AdminRecordKey(index: u64) => AdminRecord;
+    30 Lazy Stays Retained admin_records: AdminRecordKey(index: u64) => AdminRecord;
     /// The bytes in this shard that each component is charged for outside its own tables. Never 0.
     31 Resident Adjusted Deleted charges: ChargeKey(component: Sender) => u64;
 

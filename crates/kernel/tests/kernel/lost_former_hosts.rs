@@ -146,6 +146,32 @@ fn lost_message_can_be_redelivered_if_and_only_if_the_host_of_its_recipient_is_i
 }
 
 #[test]
+fn stale_message_gets_no_letter_if_its_sender_and_its_target_have_moved_to_survivors() {
+    // The payments stay in the payee's queue, or in the payer's outbox and flow queue.
+    for (payee_shard, payment_count) in [(3, 5), (2, 20_000)] {
+        let mut client = Client::new(3);
+        let (payer, payee) = (client.spawn_service(3), client.spawn_service(payee_shard));
+        client.call_method::<()>(payee.admin, SUSPEND, ());
+        client.broken_links.insert((3, 2));
+        client.call_method::<()>(payer.root, "flood", (payee.root, payment_count));
+        let stale_state = client.copy_state(3);
+        client.broken_links.clear();
+        client.call_method::<()>(payee.admin, RESUME, ());
+        client.run_until(|cluster| {
+            cluster.get_statistics(payee_shard).message_count >= payment_count
+        });
+        client.run_until_idle();
+        for party in [payer, payee] {
+            client.move_component(party.admin, 1).unwrap();
+        }
+        client.force_recovery(3, stale_state);
+        replace_shard(&mut client);
+        assert_eq!(client.get_statistics(3).dead_letter_count, 0, "payee_shard={payee_shard}");
+        assert_eq!(client.call_method::<u64>(payee.root, "add", 0), payment_count);
+    }
+}
+
+#[test]
 fn replaced_home_knows_the_spawn_keys_of_surviving_components() {
     let mut client = Client::new(3);
     let try_spawn = |client: &mut Client, key: &str| {

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_types::{
-    ComponentId, Epoch, ShardId, backup::RestoreStep, inspect::DeadLetter, request::Response,
+    ComponentId, Epoch, ShardId,
+    backup::RestoreStep,
+    inspect::{DeadLetter, Query},
+    request::Response,
     session::*,
 };
 
@@ -155,6 +158,47 @@ fn stale_replica_reports_its_queued_and_unsent_messages_and_what_it_lacks() {
     let count_causes = |text| letters.iter().filter(|letter| letter.cause.contains(text)).count();
     assert_eq!(["target's queue", "sender's outbox", ""].map(count_causes), [12, 3, 15]);
     assert_eq!(client.get_statistics(LOST_SHARD).dead_letter_count, 15);
+}
+
+#[test]
+fn letters_of_a_sender_with_a_backlog_are_in_the_order_of_its_messages() {
+    let mut client = Client::new(3);
+    let [survivor, lost] = [2, LOST_SHARD].map(|shard| client.spawn_service(shard).root);
+    client.broken_links.insert((LOST_SHARD, 2));
+    client.call_method::<()>(lost, "flood", (survivor, 20_000));
+    let stale_state = client.copy_state(LOST_SHARD);
+    client.spawn_service(LOST_SHARD);
+    client.force_recovery(LOST_SHARD, stale_state);
+    client.broken_links.clear();
+    replace_shard(&mut client);
+
+    let letter_count = client.get_statistics(LOST_SHARD).dead_letter_count;
+    assert_eq!(letter_count, 20_000);
+    let first_cause = list_lost_messages(&mut client).remove(0).cause;
+    assert!(first_cause.contains("sender's outbox"), "{first_cause}");
+}
+
+#[test]
+fn replacement_reports_the_audit_records_that_its_stale_replica_has_not_copied() {
+    let mut client = Client::new(3);
+    client.is_audit_log_down = true;
+    let lost = client.spawn_service(LOST_SHARD);
+    let component = client.identify_owner(lost.root);
+    let (cursor, includes_arguments) = (Vec::new(), true);
+    client.query_owner(lost.root, |component| Query::Queue {
+        component,
+        cursor: cursor.clone(),
+        includes_arguments,
+    });
+    client.run_until_idle();
+    let stale_state = client.copy_state(LOST_SHARD);
+    client.spawn_service(LOST_SHARD);
+    client.force_recovery(LOST_SHARD, stale_state);
+    client.is_audit_log_down = false;
+    replace_shard(&mut client);
+
+    let expected_action = format!("read queue component={component} includes_arguments=true");
+    assert!(client.audit_log.contains(&expected_action), "{:?}", client.audit_log);
 }
 
 /// The second loss adds to the dead letters of the first, and each needs several chunks for them.

@@ -148,6 +148,10 @@ pub struct Cluster {
     pub broken_links: BTreeSet<(u32, u32)>,
     /// While this is set, a request for a module is never answered.
     pub is_registry_down: bool,
+    /// While this is set, audit records are neither copied nor acknowledged.
+    pub is_audit_log_down: bool,
+    /// The action of each copied audit record.
+    pub audit_log: BTreeSet<String>,
     pub responses: BTreeMap<u64, Vec<Response>>,
     pub traffic: Traffic,
     pub(super) forced_recovery_counts: BTreeMap<u32, u64>,
@@ -168,6 +172,8 @@ impl Cluster {
             frames,
             broken_links,
             is_registry_down: false,
+            is_audit_log_down: false,
+            audit_log: BTreeSet::new(),
             responses,
             traffic,
             config,
@@ -250,7 +256,9 @@ impl Cluster {
                     self.traffic.frame_count += 1;
                     self.frames.push_back((source, destination.0, payload));
                 }
+                Output::RecordActions(_) if self.is_audit_log_down => {}
                 Output::RecordActions(batch) => {
+                    self.audit_log.extend(batch.0.iter().map(|record| record.action.clone()));
                     shard.kernel.handle_recorded_actions(batch.get_last_key())
                 }
                 Output::FetchModule(_) if self.is_registry_down => {}
