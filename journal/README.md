@@ -256,6 +256,7 @@ open bugs.
 - [Cycles crawled on the overdraft](bugs/cycle-credit.md)
 - [The dashboard's search missed a component after an outage](bugs/dashboard-search-after-outage.md)
 - [Dead letters lost their contents](bugs/dead-letter-contents.md)
+- [A decision committed after its deadline](bugs/decision-commits-after-deadline.md)
 - [A join that exceeds a limit during decoding skips the suspension](bugs/decoded-join-skips-suspension.md)
 - [A default changed between the sampled times](bugs/default-changes-between-samples.md)
 - [The defaults of an invalid running module were not compared](bugs/defaults-of-invalid-modules.md)
@@ -472,6 +473,7 @@ open bugs.
 - [A redelivered spawn to a promise escaped its tree](bugs/redelivered-pipelined-spawn.md)
 - [A redelivered spawn escaped its tree](bugs/redelivered-spawn.md)
 - [A redelivered proof overtook redelivered payments](bugs/redelivery-order.md)
+- [A redelivered letter with a proof fell behind later letters](bugs/redelivery-reorders-proof.md)
 - [A client ran `cancel_spawn` by redelivering it](bugs/redelivery-runs-cancel-spawn.md)
 - [Redelivery ran a refused repeat](bugs/redelivery-runs-keyed-repeat.md)
 - [A handler that was redelivered under release 0.2 vanished at its termination](bugs/redelivery-under-release-0-2.md)
@@ -508,10 +510,12 @@ open bugs.
 - [A replaced shard denied a keyed call that had run](bugs/replaced-shard-denies-keyed-call.md)
 - [Tests that the new mechanisms of 0.4 replaced](bugs/replaced-tests-of-0.4.md)
 - [A replacement deleted two tables of the sessions that it kept](bugs/replacement-deletes-session-tables.md)
+- [A replacement deleted audit records](bugs/replacement-drops-audit-records.md)
 - [A replacement judged the recipient of a dead letter by its home](bugs/replacement-judges-recipient-by-home.md)
 - [A keyed call ran again after `replace-shards`](bugs/replacement-loses-keys.md)
 - [A sessionless keyed HTTP call ran again after `replace-shards`](bugs/replacement-loses-sessionless-keys.md)
 - [A dead letter of `replace-shards` could not reach its running recipient](bugs/replacement-refuses-live-recipient.md)
+- [A replacement listed a sender's later messages first](bugs/replacement-reorders-letters.md)
 - [A repeated `deploy` started a second component after its home was replaced](bugs/replacement-repeats-deploy.md)
 - [A replacement rejected the promises of a component that had left the shard](bugs/replacement-voids-moved-promises.md)
 - [Reproductions did not interrupt a restore](bugs/reproductions-ignored-sigint.md)
@@ -572,6 +576,7 @@ open bugs.
 - [A stage that ran out of targets skipped its soak](bugs/short-stage-skips-soak.md)
 - [A SIGTERM during a repair was lost](bugs/sigterm-in-repair.md)
 - [Alerts that stayed silent](bugs/silent-alerts.md)
+- [A skip removed an event for the failure of a restore hook](bugs/skip-blames-intact-event.md)
 - [`migrate` skipped the records of a rolled-back version](bugs/skipped-migrations.md)
 - [A terminated target hides a rollout's traps](bugs/skipped-target-hides-traps.md)
 - [A slow clock put an effect into a cut without its cause](bugs/slow-clock-breaks-cut.md)

@@ -6,8 +6,22 @@ After the fixes, no move under 0.5 is known to break a documented order or repea
 
 Evidence that would change this:
 
-- **An unproven lead.** A model acting as tester ran a random workload of trades under moves and faults. In 2 of 5 runs its checker saw a timer pass a message by 12 and 34 ms, and in none of 3 on 0.4.
-  The checker uses the start of a delivery, and both deliveries were long, so it may have misjudged them. Nobody has traced it.
 - **Two orders that the manual does not promise** can still change with a move, by reading. Later calls' results can overtake earlier ones and the messages that are pipelined to those.
   A resolution that the component has heard from another may be unknown to its new shard. Neither has a test.
 - **The stalls** in the [known issues](../../docs/known-issues.md) are unchanged.
+
+## A lead that was the checker's error
+
+A model acting as tester ran a random workload of trades under moves and faults. In 2 of 5 runs its checker saw a timer pass a message by 12 and 34 ms, and in none of 3 on 0.4.
+
+The checker dates a message by `get_unix_time_us()`, which is the start of the sender's slice. But a message is sent when its delivery commits. We repeated the workload with a build that logs each commit's real time.
+
+| Runs of 30 s, with faults and about 100 moves each | Reports | The delivery committed |
+|---|---|---|
+| 6 as before | 0 | |
+| 12, each confined to one core | 1, by 1.0 ms | 39.6 ms after the timer was due |
+| 4 in which a twentieth of the senders compute for tens of milliseconds | 1, by 2.5 ms | 66 ms after |
+| 2 like those on 0.4, not traced, with no fault and no requested move | 4 | |
+
+So no traced timer passed a message that had been sent, and the report needs neither a move nor 0.5. Even in the first six runs, 204 commits were over 12 ms after their time, and 17 over 34 ms.
+The two original runs had no trace. In the one whose log remains, all listed reports have one sender and one time, which fits a single long delivery.
