@@ -10,30 +10,44 @@
 //! | `peers` | The loads of other shards, and which of them have room. |
 //! | `merging` | Which groups move to the shard that they talk to. |
 //! | `shedding` | What leaves a shard that is busier than another. |
-//! | `pacer` | The rate and the timeout of moves. |
-//! | `policy` | Rounds, and the queue of moves. |
+//! | `budget` | The share of a worker that moves may take. |
+//! | `queue` | The moves from this shard: their order, rate and timeout. |
+//! | `arrivals` | The moves to this shard: their rate. |
+//! | `policy` | Rounds, and the decisions that combine the others. |
 //!
-//! `journal/design/automatic-placement.md` has the alternatives, and the figures behind each constant.
+//! Two figures describe a shard. The *load* is the utilization of its worker, which includes other shards and stolen
+//! time. It only limits moves. The *CPU time* of its own components is what moves balance.
+//!
+//! `automatic-placement.md` and `placement-convergence.md` in `journal/design/` have the alternatives, and the figures
+//! behind each constant.
 
+mod arrivals;
+mod budget;
 mod merging;
-mod pacer;
 mod peers;
 mod policy;
 mod profile;
+mod queue;
 mod random;
 mod sampler;
 mod shedding;
 mod top_counts;
 
-pub use peers::{LoadReport, get_load_ceiling};
-pub use policy::{Move, MoveReason, Policy};
+use std::time::Duration;
+
+pub use arrivals::Offer;
+pub use peers::LoadReport;
+pub use policy::Policy;
+pub use queue::{Move, MoveReason};
 pub use sampler::{Contact, Peer};
 use vatwork_types::{ComponentId, ShardId};
 
 /// What a [`Policy`] needs to know about its shard.
 pub trait ShardView {
-    /// The share of the last few seconds in which the shard was busy, from 0 to 100.
+    /// The share of the last few seconds in which the shard's worker was busy, from 0 to 100.
     fn get_load_percent(&self) -> u8;
+    /// The part of [`Self::get_load_percent`] that this shard causes.
+    fn get_own_load_percent(&self) -> u8;
     /// The shards that may receive components, in order. It can include this one.
     fn get_destinations(&self) -> &[ShardId];
     /// The percentage of a thread that `component` has used recently.
@@ -42,6 +56,8 @@ pub trait ShardView {
     fn is_hosted(&mut self, component: ComponentId) -> bool;
     /// Whether `component` is hosted, is not pinned, and would pause only briefly.
     fn is_movable(&mut self, component: ComponentId) -> bool;
+    /// The time that a move of the hosted `component` takes from each of the two workers.
+    fn estimate_move_cost(&mut self, component: ComponentId) -> Duration;
     /// Makes `shard` send a [`LoadReport`].
     fn request_report(&mut self, shard: ShardId);
 }

@@ -1,4 +1,4 @@
-//! Rounds, and the queue of moves.
+//! Rounds, and the decisions that combine the other modules.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -6,13 +6,15 @@ use vatwork_types::{ComponentId, MonotonicTime, ShardId};
 
 use crate::{
     ShardView,
+    arrivals::{Arrivals, MAX_DELAY, MIN_REFUSAL_DELAY, Offer},
+    budget::get_move_interval,
     merging::Merger,
-    pacer::Pacer,
-    peers::{LoadReport, Peers, get_load_ceiling},
-    profile::{GroupId, Member, Observation, Profile, iter_weights, sum_load, sum_rate},
+    peers::{LoadReport, Peers, Usage, get_load_ceiling},
+    profile::{Member, Observation, Profile, iter_weights, sum_cpu, sum_rate},
+    queue::{Move, MoveQueue, MoveReason, Proposal},
     random::Random,
     sampler::{Contact, Peer, Sampler},
-    shedding::{is_imbalanced, select_members},
+    shedding::{self, GROWING_GROUP_PERCENT, MIN_NEW_MEMBER_COUNT, Shedder},
 };
 
 /// The lengths vary, so that two components that talk rarely move toward each other at the same time.
@@ -24,36 +26,15 @@ const MAX_PROFILE_COUNT: usize = 16_384;
 const PROFILE_LIFETIME: Duration = Duration::from_secs(900);
 /// The profiles that each round examines for removal.
 const REVIEW_COUNT: usize = 64;
-/// A group moves toward its traffic only if the members that can leave have this share of its messages.
+/// A group merges, or leaves while it grows, only if the members that can leave have this share of its messages.
 const MIN_LEAVING_SHARE: f32 = 0.75;
-const MAX_PROPOSAL_COUNT: usize = 1024;
-const PROPOSAL_LIFETIME: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Move {
-    pub component: ComponentId,
-    pub destination: ShardId,
-    pub reason: MoveReason,
-    /// For [`Policy::record_arrival`] in `destination`.
-    pub series_length: u8,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MoveReason {
-    /// It talks to components in the destination, most recently to `peer`.
-    Traffic { peer: ComponentId },
-    /// Its group talks to components in the destination.
-    GroupTraffic,
-    /// The destination is less busy.
-    Load,
-}
-
-struct Proposal {
-    request: Move,
-    /// The messages per second that the move concerns. The highest is first.
-    priority: f32,
-    time: MonotonicTime,
-}
+/// A component's own proposal expires this long after the traffic that has caused it.
+const TRAFFIC_PROPOSAL_LIFETIME: Duration = Duration::from_secs(10);
+const GROUP_PROPOSAL_LIFETIME: Duration = Duration::from_secs(90);
+/// While components arrive, this separates the searches for a growing group.
+const GROWTH_REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// A shard that has had no round for this long reports no CPU time.
+const CPU_TIME_LIFETIME: Duration = Duration::from_secs(10);
 
 /// One shard's decisions.
 pub struct Policy {
@@ -62,16 +43,18 @@ pub struct Policy {
     /// Present while the round has samples.
     round_end: Option<MonotonicTime>,
     profiles: BTreeMap<ComponentId, Profile>,
-    last_group: GroupId,
+    last_serial_number: u32,
     review_cursor: Option<ComponentId>,
     peers: Peers,
     merger: Merger,
-    proposals: BTreeMap<ComponentId, Proposal>,
-    pacer: Pacer,
+    shedder: Shedder,
+    queue: MoveQueue,
+    arrivals: Arrivals,
     group_review_time: MonotonicTime,
-    /// The load at the last two reviews of the groups. Only the least of those and the current one counts, so that a
-    /// burst sheds nothing.
-    previous_percents: [u8; 2],
+    growth_review_time: MonotonicTime,
+    /// The CPU time of all components at the last review.
+    cpu_percent: f32,
+    last_round_time: MonotonicTime,
     random: Random,
 }
 
@@ -83,14 +66,17 @@ impl Policy {
             sampler: Sampler::new(Random::new(!seed)),
             round_end: None,
             profiles: BTreeMap::new(),
-            last_group: 0,
+            last_serial_number: 0,
             review_cursor: None,
             peers: Peers::default(),
             merger: Merger::default(),
-            proposals: BTreeMap::new(),
-            pacer: Pacer::default(),
+            shedder: Shedder::default(),
+            queue: MoveQueue::default(),
+            arrivals: Arrivals::default(),
             group_review_time: MonotonicTime::default(),
-            previous_percents: [0; 2],
+            growth_review_time: MonotonicTime::default(),
+            cpu_percent: 0.0,
+            last_round_time: MonotonicTime::default(),
             random: Random::new(seed),
         }
     }
@@ -113,9 +99,44 @@ impl Policy {
         self.peers.record_report(now, shard, report);
     }
 
-    /// The `component_count` of this shard's [`LoadReport`].
-    pub fn count_components(&self) -> u32 {
-        self.profiles.len() as u32
+    /// `load_percent` is [`ShardView::get_load_percent`].
+    pub fn create_report(&self, now: MonotonicTime, load_percent: u8) -> LoadReport {
+        let is_active = now < self.last_round_time + CPU_TIME_LIFETIME;
+        let mut cpu_percent = if is_active { self.cpu_percent } else { 0.0 };
+        if self.arrivals.has_recent_acceptances(now, 2) {
+            cpu_percent = cpu_percent.max(GROWING_GROUP_PERCENT);
+        }
+        let cpu_permille = (10.0 * cpu_percent) as u16;
+        LoadReport { load_percent, cpu_permille, component_count: self.profiles.len() as u32 }
+    }
+
+    /// Accepts another shard's automatic move, or returns the delay for its [`Self::record_deferral`].
+    /// `load_percent` is that of this shard's worker.
+    pub fn admit_offer(
+        &mut self,
+        now: MonotonicTime,
+        offer: Offer,
+        load_percent: u8,
+    ) -> Result<(), Duration> {
+        // An arrival could belong to the group that is leaving.
+        if self.resolve_swap(offer)
+            || self.queue.is_group_leaving(now)
+            || f32::from(load_percent) > get_load_ceiling(offer.source_percent)
+        {
+            return Err(MIN_REFUSAL_DELAY + self.random.draw_duration(MIN_REFUSAL_DELAY));
+        }
+        self.arrivals.admit_offer(now, offer, load_percent)
+    }
+
+    /// Of two components or groups that are offered to each other's shards at once, only one may move. Returns whether
+    /// `offer` has to yield.
+    fn resolve_swap(&mut self, offer: Offer) -> bool {
+        if self.shard > offer.source {
+            return self.queue.has_merge(offer.source);
+        }
+        self.queue.cancel_merge(offer.source);
+        let reason = MoveReason::Traffic { peer: offer.component };
+        self.queue.iter_active_moves().any(|request| request.reason == reason)
     }
 
     /// Another shard's policy has moved `component` here.
@@ -131,32 +152,27 @@ impl Policy {
     /// `component` has terminated or left.
     pub fn remove_component(&mut self, component: ComponentId) {
         self.profiles.remove(&component);
-        self.proposals.remove(&component);
+        self.queue.remove_proposal(component);
     }
 
     /// When to call [`Self::poll_move`]. An idle shard has no deadline.
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        self.round_end.into_iter().chain(self.pacer.find_start_time(self.proposals.len())).min()
+        self.round_end.into_iter().chain(self.queue.find_start_time()).min()
     }
 
-    /// The caller must answer each move with [`Self::record_move_end`], even if it does not start it.
+    /// The caller must answer each move with [`Self::record_move_end`] or [`Self::record_deferral`], even if it does not start it.
     pub fn poll_move(&mut self, now: MonotonicTime, view: &mut impl ShardView) -> Option<Move> {
         if self.round_end.take_if(|time| *time <= now).is_some() {
             self.end_round(now, view);
         }
-        let queue_length = self.proposals.len();
-        self.pacer.find_start_time(queue_length).filter(|time| *time <= now)?;
-        let mut proposals = Vec::from_iter(self.proposals.values());
-        proposals.sort_by(|left, right| right.priority.total_cmp(&left.priority));
-        let index = proposals.iter().position(|proposal| self.is_valid(now, proposal, view));
-        let examined = proposals.iter().take(index.map_or(usize::MAX, |index| index + 1));
-        let requests = Vec::from_iter(examined.map(|proposal| proposal.request));
-        for request in &requests {
-            self.proposals.remove(&request.component);
-        }
-        let request = requests[index?];
-        self.peers.add_load(request.destination, view.get_cpu_percent(request.component));
-        self.pacer.record_start(now, request.component, queue_length);
+        let proposal = self.queue.list_due_proposals(now).into_iter().find(|proposal| {
+            self.queue.remove_proposal(proposal.request.component);
+            self.is_valid(now, proposal, view)
+        })?;
+        let request = proposal.request;
+        let cost = view.estimate_move_cost(request.component);
+        self.queue.record_start(now, proposal, get_move_interval(cost, view.get_load_percent()));
+        self.peers.add_load(request.destination, proposal.cpu_percent);
         if request.is_for_group() {
             self.group_review_time = now + MEAN_GROUP_REVIEW_INTERVAL;
         }
@@ -165,26 +181,45 @@ impl Policy {
 
     /// For how long the next move may stop its component before it is aborted.
     pub fn get_move_timeout(&self) -> Duration {
-        self.pacer.get_timeout()
+        self.queue.get_timeout()
     }
 
-    /// A move of `component` from this shard has ended. It need not be one of this policy.
-    pub fn record_move_end(&mut self, now: MonotonicTime, component: ComponentId, has_left: bool) {
+    /// A move of `component` from this shard has ended. Returns it, if it is one of this policy.
+    pub fn record_move_end(
+        &mut self,
+        now: MonotonicTime,
+        component: ComponentId,
+        has_left: bool,
+    ) -> Option<Move> {
         if has_left {
             self.remove_component(component);
         } else if let Some(profile) = self.profiles.get_mut(&component) {
             profile.record_failed_move(now);
         }
-        self.pacer.record_end(now, component);
+        self.queue.record_end(now, component)
+    }
+
+    /// The destination of `component` takes no offer for `delay`. That does not count as a failed move.
+    pub fn record_deferral(&mut self, now: MonotonicTime, component: ComponentId, delay: Duration) {
+        if let Some(proposal) = self.queue.record_deferral(component, now + delay.min(MAX_DELAY)) {
+            self.peers.add_load(proposal.request.destination, -proposal.cpu_percent);
+        }
     }
 
     fn is_valid(&self, now: MonotonicTime, proposal: &Proposal, view: &mut impl ShardView) -> bool {
         let Move { component, destination, reason, .. } = proposal.request;
-        now < proposal.time + PROPOSAL_LIFETIME
-            && !self.pacer.is_moving(component)
-            && self.has_room(now, destination, (1, view.get_cpu_percent(component)), view)
-            // If the peer has come here meanwhile, the two would only swap.
-            && !matches!(reason, MoveReason::Traffic { peer } if view.is_hosted(peer))
+        let is_attracted = match reason {
+            // If the peer comes here meanwhile, the two would only swap.
+            MoveReason::Traffic { peer } => {
+                !view.is_hosted(peer)
+                    && !self.arrivals.is_recently_accepted(now, peer)
+                    && self.find_attractor(component, view).is_some()
+            }
+            _ => true,
+        };
+        now < proposal.expiry_time
+            && is_attracted
+            && self.has_room(now, destination, (1, proposal.cpu_percent), view)
             && view.is_movable(component)
     }
 
@@ -197,7 +232,7 @@ impl Policy {
         view: &impl ShardView,
     ) -> bool {
         let shards = view.get_destinations();
-        let max_count = self.peers.get_component_limit(self.count_components(), shards.len());
+        let max_count = self.peers.get_component_limit(self.profiles.len() as u32, shards.len());
         shards.binary_search(&destination).is_ok()
             && self.peers.has_room(
                 now,
@@ -209,17 +244,30 @@ impl Policy {
 
     fn end_round(&mut self, now: MonotonicTime, view: &mut impl ShardView) {
         let (samples, period) = self.sampler.take_samples();
+        self.last_round_time = now;
+        self.peers.begin_round();
+        let mut components = Vec::new();
         for samples in samples.chunk_by(|left, right| left.component == right.component) {
             let component = samples[0].component;
-            if self.ensure_profile(now, component, view) {
-                self.update_profile(now, samples, period);
-                self.update_proposal(now, component, view.get_destinations().len());
+            // A round with only a client's calls is no evidence that the earlier traffic continues.
+            if self.ensure_profile(now, component, view)
+                && self.update_profile(now, samples, period)
+            {
+                components.push(component);
             }
         }
-        self.peers.end_round();
+        components.into_iter().for_each(|component| self.update_proposal(now, component, view));
         self.review_profiles(now, view);
+        self.shedder.record_load(now, view.get_load_percent());
+        if self.queue.has_group_move() {
+            return;
+        }
         if self.group_review_time <= now {
             self.review_groups(now, view);
+        } else if self.growth_review_time <= now
+            && self.arrivals.has_recent_acceptances(now, MIN_NEW_MEMBER_COUNT)
+        {
+            self.review_growth(now, view);
         }
     }
 
@@ -245,15 +293,16 @@ impl Policy {
     ) -> bool {
         let has_room = self.profiles.len() < MAX_PROFILE_COUNT;
         if has_room {
-            self.last_group = self.last_group.wrapping_add(1);
-            let profile = Profile::new(now, self.shard, self.last_group, series_length);
+            self.last_serial_number = self.last_serial_number.wrapping_add(1);
+            let profile = Profile::new(now, self.shard, self.last_serial_number, series_length);
             self.profiles.insert(component, profile);
         }
         has_room
     }
 
-    /// `samples` are those of one component, and each stands for `period` messages.
-    fn update_profile(&mut self, now: MonotonicTime, samples: &[Contact], period: f32) {
+    /// `samples` are those of one component, and each stands for `period` messages. Returns whether they have a weight.
+    fn update_profile(&mut self, now: MonotonicTime, samples: &[Contact], period: f32) -> bool {
+        let own_profile = &self.profiles[&samples[0].component];
         let observations = Vec::from_iter(iter_weights(samples).map(|(peer, weight)| {
             let (peer, shard) = match peer {
                 Peer::Component(peer, shard) => (Some(peer), shard),
@@ -262,56 +311,85 @@ impl Policy {
             self.peers.add_traffic(shard, weight);
             let profile =
                 peer.filter(|_| shard == self.shard).and_then(|peer| self.profiles.get(&peer));
-            Observation { peer, shard, group: profile.map(Profile::get_group), weight }
+            Observation {
+                peer,
+                shard,
+                group: profile.map(|profile| own_profile.find_common_group(now, profile)),
+                weight,
+            }
         }));
         let sample_count =
             samples.iter().filter(|contact| contact.peer != Peer::OtherSession).count();
         let profile = self.profiles.get_mut(&samples[0].component).expect("profile was ensured");
         profile.add_round(now, self.shard, period * sample_count as f32, &observations);
+        !observations.is_empty()
     }
 
-    fn update_proposal(&mut self, now: MonotonicTime, component: ComponentId, shard_count: usize) {
-        if self.proposals.get(&component).is_some_and(|proposal| proposal.request.is_for_group()) {
+    /// See [`Profile::find_attractor`].
+    fn find_attractor(
+        &self,
+        component: ComponentId,
+        view: &impl ShardView,
+    ) -> Option<(ShardId, ComponentId, f32)> {
+        let min_chance = 1.0 / view.get_destinations().len().max(1) as f32;
+        let get_chance = |shard| self.peers.get_traffic_share(shard).max(min_chance);
+        self.profiles.get(&component)?.find_attractor(get_chance)
+    }
+
+    fn update_proposal(
+        &mut self,
+        now: MonotonicTime,
+        component: ComponentId,
+        view: &impl ShardView,
+    ) {
+        if self.queue.find_proposal(component).is_some_and(|request| request.is_for_group()) {
             return;
         }
-        self.proposals.remove(&component);
+        self.queue.remove_proposal(component);
         let profile = &self.profiles[&component];
-        let get_chance =
-            |shard| self.peers.get_traffic_share(shard).max(1.0 / shard_count.max(1) as f32);
         if profile.can_leave(now)
-            && let Some((destination, peer, gain_share)) = profile.find_attractor(get_chance)
+            && let Some((destination, peer, gain_share)) = self.find_attractor(component, view)
         {
             let priority = gain_share * profile.get_message_rate(now);
-            self.add_proposal(now, component, destination, MoveReason::Traffic { peer }, priority);
+            let figures = (priority, view.get_cpu_percent(component));
+            self.add_proposal(now, component, destination, MoveReason::Traffic { peer }, figures);
         }
     }
 
-    /// A proposal that finds no room is made again by a later round, which is soon for a busy component.
     fn add_proposal(
         &mut self,
-        time: MonotonicTime,
+        now: MonotonicTime,
         component: ComponentId,
         destination: ShardId,
         reason: MoveReason,
-        priority: f32,
+        (priority, cpu_percent): (f32, f32),
     ) {
-        if self.proposals.len() < MAX_PROPOSAL_COUNT {
-            let series_length = self.profiles[&component].get_next_series_length(time);
-            let request = Move { component, destination, reason, series_length };
-            self.proposals.insert(component, Proposal { request, priority, time });
-        }
+        let series_length = self.profiles[&component].get_next_series_length(now);
+        let request = Move { component, destination, reason, series_length };
+        let lifetime = if request.is_for_group() {
+            GROUP_PROPOSAL_LIFETIME
+        } else {
+            TRAFFIC_PROPOSAL_LIFETIME
+        };
+        let expiry_time = now + lifetime;
+        self.queue.add_proposal(Proposal { request, priority, cpu_percent, expiry_time });
     }
 
     fn propose_group(
         &mut self,
         now: MonotonicTime,
-        mut members: Vec<&Member>,
+        members: Vec<&Member>,
         destination: ShardId,
         reason: MoveReason,
     ) {
-        members.sort_by(|left, right| right.message_rate.total_cmp(&left.message_rate));
         for member in members {
-            self.add_proposal(now, member.component, destination, reason, member.message_rate);
+            self.add_proposal(
+                now,
+                member.component,
+                destination,
+                reason,
+                (member.message_rate, member.cpu_percent),
+            );
         }
     }
 
@@ -332,70 +410,88 @@ impl Policy {
     }
 
     fn review_groups(&mut self, now: MonotonicTime, view: &mut impl ShardView) {
-        let ([older, newer], current) = (self.previous_percents, view.get_load_percent());
-        let load_percent = f32::from(current.min(older).min(newer));
-        self.previous_percents = [newer, current];
         self.group_review_time = now + self.random.draw_duration(MEAN_GROUP_REVIEW_INTERVAL);
-        let members = self.list_members(now, load_percent, view);
-        for (destination, mut members) in self.merger.review_groups(self.shard, &members) {
-            let message_rate = sum_rate(&members);
-            members.retain(|member| self.can_leave(now, member, view));
-            if sum_rate(&members) >= MIN_LEAVING_SHARE * message_rate
-                && self.has_room(now, destination, (members.len(), sum_load(&members)), view)
-            {
+        let members = self.list_members(now, view);
+        self.merge_groups(now, &members, view);
+        self.shedder.record_cpu_time(&members);
+        if !self.queue.has_group_move() {
+            self.shed_members(now, MoveReason::Load, view, |policy, destination, view| {
+                let loads = (view.get_load_percent().into(), view.get_own_load_percent().into());
+                let can_leave = |member: &Member| policy.can_leave(now, member, view);
+                policy.shedder.select_members(now, &members, loads, destination, can_leave)
+            });
+        }
+    }
+
+    fn merge_groups(&mut self, now: MonotonicTime, members: &[Member], view: &mut impl ShardView) {
+        for (destination, members) in self.merger.review_groups(now, members) {
+            let members = self.select_leaving_members(now, members, view);
+            if self.has_room(now, destination, (members.len(), sum_cpu(&members)), view) {
                 self.propose_group(now, members, destination, MoveReason::GroupTraffic);
             }
         }
-        self.shed_load(now, &members, load_percent, view);
+    }
+
+    /// The members of `group` that can leave with it, or none if too much of it would stay.
+    fn select_leaving_members<'a>(
+        &self,
+        now: MonotonicTime,
+        mut group: Vec<&'a Member>,
+        view: &mut impl ShardView,
+    ) -> Vec<&'a Member> {
+        let message_rate = sum_rate(&group);
+        group.retain(|member| {
+            self.profiles[&member.component].can_leave_with_group(now)
+                && view.is_movable(member.component)
+        });
+        if sum_rate(&group) >= MIN_LEAVING_SHARE * message_rate { group } else { Vec::new() }
+    }
+
+    fn review_growth(&mut self, now: MonotonicTime, view: &mut impl ShardView) {
+        self.growth_review_time = now + GROWTH_REVIEW_INTERVAL;
+        let members = self.list_members(now, view);
+        self.merge_groups(now, &members, view);
+        if self.queue.has_group_move() {
+            return;
+        }
+        self.shed_members(now, MoveReason::GroupGrowth, view, |policy, destination, view| {
+            let load_percent = view.get_load_percent().into();
+            let group = shedding::select_growing_group(&members, load_percent, destination);
+            policy.select_leaving_members(now, group, view)
+        });
     }
 
     fn can_leave(&self, now: MonotonicTime, member: &Member, view: &mut impl ShardView) -> bool {
         self.profiles[&member.component].can_leave(now) && view.is_movable(member.component)
     }
 
-    fn shed_load(
+    /// `select_members` gets the usage of the least loaded shard.
+    fn shed_members<'a, V: ShardView>(
         &mut self,
         now: MonotonicTime,
-        members: &[Member],
-        load_percent: f32,
-        view: &mut impl ShardView,
+        reason: MoveReason,
+        view: &mut V,
+        select_members: impl FnOnce(&Self, Usage, &mut V) -> Vec<&'a Member>,
     ) {
         let shards = view.get_destinations().iter().copied().filter(|shard| *shard != self.shard);
         let Some(destination) = self.peers.find_least_loaded(now, shards, &mut self.random) else {
             return;
         };
-        let destination_percent = self.peers.estimate_load(now, destination);
-        if !is_imbalanced(load_percent, destination_percent) {
-            return;
-        }
-        let can_leave = |member: &Member| self.can_leave(now, member, view);
-        let members = select_members(members, load_percent, destination_percent, can_leave);
+        let usage = self.peers.estimate_usage(now, destination);
+        let members = select_members(self, usage, view);
         if self.peers.has_recent_report(now, destination) {
-            self.propose_group(now, members, destination, MoveReason::Load);
+            self.propose_group(now, members, destination, reason);
         } else if !members.is_empty() {
             view.request_report(destination);
         }
     }
 
-    /// Divides `load_percent` among the components by their CPU time.
-    fn list_members(
-        &self,
-        now: MonotonicTime,
-        load_percent: f32,
-        view: &impl ShardView,
-    ) -> Vec<Member> {
-        let mut members = Vec::from_iter(self.profiles.iter().map(|(&component, profile)| {
+    /// Also updates `cpu_percent`.
+    fn list_members(&mut self, now: MonotonicTime, view: &impl ShardView) -> Vec<Member> {
+        let members = Vec::from_iter(self.profiles.iter().map(|(&component, profile)| {
             profile.to_member(now, component, view.get_cpu_percent(component))
         }));
-        let cpu_percent: f32 = members.iter().map(|member| member.load_percent).sum();
-        let factor = load_percent / cpu_percent.max(0.001);
-        members.iter_mut().for_each(|member| member.load_percent *= factor);
+        self.cpu_percent = members.iter().map(|member| member.cpu_percent).sum();
         members
-    }
-}
-
-impl Move {
-    fn is_for_group(&self) -> bool {
-        !matches!(self.reason, MoveReason::Traffic { .. })
     }
 }

@@ -1,8 +1,8 @@
 //! What one component's samples say: the shard that attracts it, and its local group.
 //!
 //! A round adds a *weight* of evidence, which is the number of distinct peers up to a small limit, and divides it among
-//! their shards by messages. So a burst counts for little. Weights decay with each round that has a sample and not with
-//! time, so the evidence of a rarely used component also grows.
+//! their shards by messages. So a burst counts for little. Weights decay with each round that has a sample, and slowly
+//! with time, so the evidence of a rarely used component also grows.
 //!
 //! Moves end under steady traffic for three reasons. A gain must exceed what chance explains. The required gain rises
 //! while the component's traffic stays the same. And the minimum stay doubles with each move in a series.
@@ -16,13 +16,15 @@ use vatwork_types::{ComponentId, MonotonicTime, ShardId};
 
 use crate::{
     sampler::{Contact, Peer},
-    top_counts::TopCounts,
+    top_counts::{Entry, TopCounts},
 };
 
 /// A component stays for at least this long after its arrival or first sample, which exempts the short-lived ones.
 const MIN_STAY: Duration = Duration::from_secs(10);
 /// The stay after a series of moves, or of failed moves, is at most about 20 minutes.
 const MAX_DOUBLING_COUNT: u8 = 7;
+/// After more moves in a series, the stay also applies when its group moves.
+const MAX_EARLY_SERIES_LENGTH: u8 = 2;
 /// A series of moves ends when the component remains for this long beyond its minimum stay.
 const SERIES_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -31,6 +33,12 @@ const MAX_ROUND_WEIGHT: usize = 4;
 const OUTBOUND_SIZE: f32 = 0.6;
 /// What remains of the earlier weights after a round with a sample.
 const DECAY: f32 = 31.0 / 32.0;
+/// Evidence also halves in a gap of this length between two rounds with a peer.
+const EVIDENCE_TIME_S: f32 = 120.0;
+/// A longer gap suggests that the traffic has ended, the more so the busier that was. At most `MAX_SILENT_WEIGHT_S`
+/// divided by the excess of the gap remains. So the traffic of a set-up neither attracts nor dilutes later evidence.
+const MAX_REGULAR_GAP: Duration = Duration::from_secs(2);
+const MAX_SILENT_WEIGHT_S: f32 = 240.0;
 /// If a round's local share is lower than the earlier one by more than this, the excess is the share of the local
 /// weight that is forgotten. So a rarely used component follows a change within a few rounds.
 const MAX_UNSURPRISING_DROP: f32 = 0.5;
@@ -44,10 +52,20 @@ const SETTLING_TIME_S: f32 = 240.0;
 const SETTLING_TIME_PER_MOVE_S: f32 = 60.0;
 /// The gain must also exceed that share by this many standard deviations of what chance gives the destination.
 const MIN_DEVIATION_COUNT: f32 = 2.5;
+/// No destination's chance counts as lower. So a component that talks to many shards waits until its peers have come
+/// together, instead of following each one.
+const MIN_CHANCE: f32 = 0.1;
+/// The destination needs more contacts than this, after decay. A *contact* is one peer in one round. So it takes four
+/// rounds with one peer, or two with several: one burst predicts no other.
+const MIN_CONTACT_COUNT: f32 = 3.0;
+const MAX_ROUND_CONTACT_COUNT: f32 = 2.0;
+/// A component that no shard has attracted for this long counts as settled.
+const ATTRACTION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time constant of the message rate.
 const RATE_TIME_S: f32 = 10.0;
 
-pub type GroupId = u32;
+/// The serial number of the profile that has begun the group, and when.
+pub type GroupId = (u32, MonotonicTime);
 
 pub struct Profile {
     /// It does not move before this time.
@@ -57,7 +75,9 @@ pub struct Profile {
     failed_move_count: u8,
     /// When it arrived, or its traffic last changed.
     change_time: MonotonicTime,
+    /// Of its last round, and of its last round with a peer.
     pub last_time: MonotonicTime,
+    contact_time: MonotonicTime,
     /// The messages per second that its location affects, until `last_time`.
     message_rate: f32,
     total_weight: f32,
@@ -65,7 +85,10 @@ pub struct Profile {
     remote_weights: TopCounts<ShardId, 4>,
     /// A peer of its last round that runs in the heaviest of `remote_weights`. Those of earlier rounds may have left.
     attracting_peer: Option<ComponentId>,
+    serial_number: u32,
     group_weights: TopCounts<GroupId, 3>,
+    /// When its membership lapses, unless it talks to a local component again.
+    group_expiry_time: MonotonicTime,
 }
 
 /// One round's evidence about one peer.
@@ -82,14 +105,19 @@ pub struct Observation {
 pub struct Member {
     pub component: ComponentId,
     pub group: GroupId,
-    /// Its part of the shard's load.
-    pub load_percent: f32,
+    pub cpu_percent: f32,
+    /// Its own traffic is unlikely to move it.
+    pub is_settled: bool,
+    /// An automatic move has just brought it here.
+    pub is_new: bool,
     pub message_rate: f32,
     pub weight: f32,
     /// The share of its messages that would become remote if it left alone.
     pub local_share: f32,
     /// The same if it left with its group.
     pub cut_share: f32,
+    /// The share of its messages that is remote, apart from those with the one heaviest shard.
+    pub scattered_share: f32,
     /// The other shard with the largest share of its messages, if it has just talked to that.
     pub remote_share: Option<(ShardId, f32)>,
 }
@@ -100,8 +128,8 @@ pub fn collect_groups(members: &[Member]) -> BTreeMap<GroupId, Vec<&Member>> {
     groups
 }
 
-pub fn sum_load(members: &[&Member]) -> f32 {
-    members.iter().map(|member| member.load_percent).sum()
+pub fn sum_cpu(members: &[&Member]) -> f32 {
+    members.iter().map(|member| member.cpu_percent).sum()
 }
 
 pub fn sum_rate(members: &[&Member]) -> f32 {
@@ -124,20 +152,23 @@ fn get_stay(doubling_count: u8) -> Duration {
 }
 
 impl Profile {
-    /// `group` must be new in `shard`.
-    pub fn new(now: MonotonicTime, shard: ShardId, group: GroupId, series_length: u8) -> Self {
+    /// `serial_number` must be new in `shard`.
+    pub fn new(now: MonotonicTime, shard: ShardId, serial_number: u32, series_length: u8) -> Self {
         Self {
             stay_end: now + get_stay(series_length.saturating_sub(1)),
             series_length,
             failed_move_count: 0,
             change_time: now,
             last_time: now,
+            contact_time: now,
             message_rate: 0.0,
             total_weight: 0.0,
             local_weight: 0.0,
             remote_weights: TopCounts::new(shard),
             attracting_peer: None,
-            group_weights: TopCounts::new(group),
+            serial_number,
+            group_weights: TopCounts::new((serial_number, now)),
+            group_expiry_time: now,
         }
     }
 
@@ -154,23 +185,53 @@ impl Profile {
         if observations.is_empty() {
             return;
         }
+        self.record_contact(now);
         let local = observations.iter().filter(|observation| observation.shard == shard);
         let local_weight: f32 = local.map(|observation| observation.weight).sum();
         let total_weight: f32 = observations.iter().map(|observation| observation.weight).sum();
         self.decay_weights(local_weight / total_weight);
         self.local_weight += local_weight;
         self.total_weight += total_weight;
+        let mut shard_weights = BTreeMap::<_, (f32, f32)>::new();
         for observation in observations {
             if let Some(group) = observation.group {
-                self.group_weights.add_weight(group, observation.weight);
+                if self.group_expiry_time <= now {
+                    let weight = self.group_weights.get_heaviest().weight;
+                    self.group_weights = TopCounts::new(group);
+                    self.group_weights.add_weight(group, weight, 0.0);
+                }
+                self.group_expiry_time = now + MIN_STAY;
+                self.group_weights.add_weight(group, observation.weight, 1.0);
             } else if observation.shard != shard {
-                self.remote_weights.add_weight(observation.shard, observation.weight);
+                let (weight, count) = shard_weights.entry(observation.shard).or_default();
+                *weight += observation.weight;
+                *count += 1.0;
             }
         }
-        let (heaviest, _) = self.remote_weights.get_heaviest();
+        for (remote_shard, (weight, count)) in shard_weights {
+            self.remote_weights.add_weight(
+                remote_shard,
+                weight,
+                count.min(MAX_ROUND_CONTACT_COUNT),
+            );
+        }
+        let heaviest = self.remote_weights.get_heaviest().key;
         let mut observations = observations.iter().filter(|observation| observation.shard != shard);
         let observation = observations.find(|observation| observation.shard == heaviest);
         self.attracting_peer = observation.and_then(|observation| observation.peer);
+    }
+
+    /// Ages the evidence by the time since the previous round with a peer.
+    fn record_contact(&mut self, now: MonotonicTime) {
+        let gap = now.duration_since(self.contact_time);
+        let silent_s = gap.saturating_sub(MAX_REGULAR_GAP).as_secs_f32();
+        let loss = gap.as_secs_f32() / EVIDENCE_TIME_S
+            + silent_s * self.total_weight / MAX_SILENT_WEIGHT_S;
+        self.scale_weights(1.0 / (1.0 + loss));
+        if gap >= MIN_STAY {
+            self.change_time = now;
+        }
+        self.contact_time = now;
     }
 
     fn decay_weights(&mut self, round_local_share: f32) {
@@ -179,10 +240,17 @@ impl Profile {
         if forgotten_share > MIN_CHANGE_SHARE {
             self.change_time = self.last_time;
         }
-        self.total_weight = DECAY * (self.total_weight - forgotten_share * self.local_weight);
-        self.local_weight *= DECAY * (1.0 - forgotten_share);
-        self.group_weights.scale_weights(DECAY * (1.0 - forgotten_share));
-        self.remote_weights.scale_weights(DECAY);
+        self.total_weight -= forgotten_share * self.local_weight;
+        self.local_weight *= 1.0 - forgotten_share;
+        self.group_weights.scale_weights(1.0 - forgotten_share);
+        self.scale_weights(DECAY);
+    }
+
+    fn scale_weights(&mut self, factor: f32) {
+        self.total_weight *= factor;
+        self.local_weight *= factor;
+        self.group_weights.scale_weights(factor);
+        self.remote_weights.scale_weights(factor);
     }
 
     pub fn record_failed_move(&mut self, now: MonotonicTime) {
@@ -192,6 +260,13 @@ impl Profile {
 
     pub fn can_leave(&self, now: MonotonicTime) -> bool {
         self.stay_end <= now
+    }
+
+    /// Whether it may follow its group. Holding a young group back would only let it grow before it moves.
+    pub fn can_leave_with_group(&self, now: MonotonicTime) -> bool {
+        self.can_leave(now)
+            || (self.failed_move_count == 0
+                && (1..=MAX_EARLY_SERIES_LENGTH).contains(&self.series_length))
     }
 
     /// The length of its series of moves after one more.
@@ -204,8 +279,11 @@ impl Profile {
         self.message_rate * RATE_TIME_S / (RATE_TIME_S + idle_s)
     }
 
-    pub fn get_group(&self) -> GroupId {
-        self.group_weights.get_heaviest().0
+    /// The group for which a contact with the local `peer` counts: that of `peer`, or else its own, or else a new one.
+    /// Without the expiry, all components that have once talked to a hub would pass its group on for ever.
+    pub fn find_common_group(&self, now: MonotonicTime, peer: &Self) -> GroupId {
+        let member = [peer, self].into_iter().find(|profile| now < profile.group_expiry_time);
+        member.map_or((self.serial_number, now), |profile| profile.group_weights.get_heaviest().key)
     }
 
     fn get_share(&self, weight: f32) -> f32 {
@@ -216,18 +294,23 @@ impl Profile {
         &self,
         now: MonotonicTime,
         component: ComponentId,
-        load_percent: f32,
+        cpu_percent: f32,
     ) -> Member {
-        let (shard, remote_weight) = self.remote_weights.get_heaviest();
-        let is_current = self.attracting_peer.is_some() && now < self.last_time + MIN_STAY;
+        let Entry { key: shard, weight: remote_weight, .. } = self.remote_weights.get_heaviest();
+        let is_current = self.attracting_peer.is_some() && now < self.contact_time + MIN_STAY;
         Member {
             component,
-            group: self.get_group(),
-            load_percent,
+            group: self.group_weights.get_heaviest().key,
+            cpu_percent,
+            is_settled: self.total_weight <= 2.0 * self.local_weight + 1.0
+                || self.contact_time + MAX_REGULAR_GAP <= now
+                || self.change_time + ATTRACTION_TIMEOUT <= now,
+            is_new: self.series_length > 0 && now < self.stay_end,
             message_rate: self.get_message_rate(now),
             weight: self.total_weight,
             local_share: self.get_share(self.local_weight),
-            cut_share: self.get_share(self.local_weight - self.group_weights.get_heaviest().1),
+            cut_share: self.get_share(self.local_weight - self.group_weights.get_heaviest().weight),
+            scattered_share: self.get_share(self.total_weight - self.local_weight - remote_weight),
             remote_share: is_current.then(|| (shard, self.get_share(remote_weight))),
         }
     }
@@ -238,12 +321,13 @@ impl Profile {
         &self,
         get_chance: impl Fn(ShardId) -> f32,
     ) -> Option<(ShardId, ComponentId, f32)> {
-        let (peer, (shard, weight)) = (self.attracting_peer?, self.remote_weights.get_heaviest());
+        let Entry { key: shard, weight, count } = self.remote_weights.get_heaviest();
+        let peer = self.attracting_peer.filter(|_| count > MIN_CONTACT_COUNT)?;
         let settled_s = self.last_time.duration_since(self.change_time).as_secs_f32()
             + SETTLING_TIME_PER_MOVE_S * f32::from(self.series_length.saturating_sub(1));
         let Range { start, end } = MIN_GAIN_SHARES;
         let min_share = start + (end - start) * (settled_s / SETTLING_TIME_S).min(1.0);
-        let deviation = (self.total_weight * get_chance(shard)).sqrt();
+        let deviation = (self.total_weight * get_chance(shard).max(MIN_CHANCE)).sqrt();
         let gain = weight - self.local_weight;
         (gain > min_share * self.total_weight + MIN_DEVIATION_COUNT * deviation)
             .then(|| (shard, peer, self.get_share(gain)))

@@ -1,84 +1,195 @@
 //! What leaves a shard that is busier than another.
 //!
-//! A whole [group](crate::profile) loses no locality by leaving, so it leaves as soon as that evens the loads. That is
-//! how added shards get load. Only an overloaded shard also splits a group.
+//! A whole [group](crate::profile) loses no locality by leaving, so it leaves as soon as that evens the CPU times. That
+//! is how added shards get load. A group that is only beginning to grow leaves while it is still small. Only an
+//! overloaded shard also splits a group.
+
+use std::time::Duration;
+
+use vatwork_types::MonotonicTime;
 
 use crate::{
-    peers::MAX_ACCEPTING_PERCENT,
-    profile::{Member, collect_groups, sum_load, sum_rate},
+    peers::{MAX_ACCEPTING_PERCENT, Usage},
+    profile::{Member, collect_groups, sum_cpu, sum_rate},
 };
 
-/// A shard with less load sheds nothing.
-pub const MIN_SHEDDING_PERCENT: f32 = 4.0;
-/// Above this load a shard sheds single components, until it has [`RELIEVED_PERCENT`]. That is above what a
-/// destination accepts, so they do not return.
-const OVERLOAD_PERCENT: f32 = 70.0;
-const RELIEVED_PERCENT: f32 = 60.0;
-/// Groups leave only for a shard with less than this share of the load, so that fluctuations move none.
-const MAX_LOAD_RATIO: f32 = 0.6;
-/// Groups take at most this share of the difference between two loads. It is above a half, because what stays may be
+/// A smaller difference between the CPU times of two shards sheds nothing.
+const MIN_SHEDDING_PERCENT: f32 = 4.0;
+/// Groups leave only for a shard with less than this share of the CPU time, so that fluctuations move none.
+const MAX_CPU_RATIO: f32 = 0.6;
+/// Groups take at most this share of the difference between two shards. It is above a half, because what stays may be
 /// the smaller part. The difference still shrinks by half.
 const MAX_SHED_SHARE: f32 = 0.75;
 /// A group stays if more than this share of its messages would become remote.
 const MAX_CUT_SHARE: f32 = 0.125;
+/// The CPU time that each move must shed. It repays 12 ms within five minutes.
+const MIN_MEMBER_PERCENT: f32 = 0.004;
 
-/// Whether any component could leave a shard at `source_percent` for one at `destination_percent`.
-pub fn is_imbalanced(source_percent: f32, destination_percent: f32) -> bool {
-    source_percent >= MIN_SHEDDING_PERCENT
-        && destination_percent < MAX_ACCEPTING_PERCENT
-        && (source_percent > OVERLOAD_PERCENT
-            || destination_percent < MAX_LOAD_RATIO * source_percent)
+/// A worker is *overloaded* once it has been above this load for [`OVERLOAD_TIME`].
+const OVERLOAD_PERCENT: u8 = 80;
+const OVERLOAD_TIME: Duration = Duration::from_secs(20);
+/// An overloaded shard sheds until it has this load. That is above what a destination accepts, so nothing returns.
+const RELIEVED_PERCENT: u8 = 65;
+/// The CPU time that one message per second adds to a shard when it becomes remote.
+const REMOTE_MESSAGE_PERCENT: f32 = 0.003;
+
+/// A group is *growing* if at least this many members, and most of them, have just arrived.
+pub const MIN_NEW_MEMBER_COUNT: usize = 2;
+const MIN_GROWING_REMOTE_SHARE: f32 = 0.25;
+const MAX_GROWING_SIZE: usize = 64;
+/// The least CPU time that a growing group is expected to reach.
+pub const GROWING_GROUP_PERCENT: f32 = 3.0;
+
+#[derive(Default)]
+pub struct Shedder {
+    /// The CPU time of the settled groups at the last three reviews. Only the least counts, so that a burst sheds
+    /// nothing.
+    cpu_percents: [f32; 3],
+    /// Since when each round has ended above [`OVERLOAD_PERCENT`].
+    overload_start_time: Option<MonotonicTime>,
 }
 
-/// Returns the `members` that should leave. `can_leave` is asked only about those that otherwise would.
-pub fn select_members(
+impl Shedder {
+    pub fn record_load(&mut self, now: MonotonicTime, load_percent: u8) {
+        let max_percent =
+            if self.is_overloaded(now) { RELIEVED_PERCENT + 3 } else { OVERLOAD_PERCENT };
+        self.overload_start_time =
+            (load_percent > max_percent).then(|| self.overload_start_time.unwrap_or(now));
+    }
+
+    fn is_overloaded(&self, now: MonotonicTime) -> bool {
+        self.overload_start_time.is_some_and(|time| time + OVERLOAD_TIME <= now)
+    }
+
+    pub fn record_cpu_time(&mut self, members: &[Member]) {
+        self.cpu_percents.rotate_left(1);
+        self.cpu_percents[2] =
+            list_settled_groups(members).iter().map(|group| sum_cpu(group)).sum();
+    }
+
+    /// Returns the `members` that should leave a worker with `load_percent`, of which their shard causes
+    /// `own_percent`. `can_leave` is asked only about those that
+    /// otherwise would.
+    pub fn select_members<'a>(
+        &self,
+        now: MonotonicTime,
+        members: &'a [Member],
+        (load_percent, own_percent): (f32, f32),
+        destination: Usage,
+        mut can_leave: impl FnMut(&Member) -> bool,
+    ) -> Vec<&'a Member> {
+        let total_percent: f32 = members.iter().map(|member| member.cpu_percent).sum();
+        if total_percent < MIN_SHEDDING_PERCENT || destination.load_percent >= load_percent {
+            return Vec::new();
+        }
+        // The percentages below are CPU time.
+        let load_factor = (own_percent / total_percent).max(1.0);
+        let room_percent = (MAX_ACCEPTING_PERCENT - destination.load_percent) / load_factor;
+        if self.is_overloaded(now) {
+            let difference_percent = (load_percent - destination.load_percent) / load_factor;
+            let groups = collect_groups(members).into_values().collect();
+            let selected = select_groups(groups, difference_percent, room_percent, &mut can_leave);
+            // A split does not help if most of the load has another cause.
+            if !selected.is_empty() || own_percent < load_percent / 2.0 {
+                return selected;
+            }
+            let excess_percent = (load_percent - f32::from(RELIEVED_PERCENT)) / load_factor;
+            return select_single_members(members, excess_percent, room_percent, can_leave);
+        }
+        let cpu_percent = self.cpu_percents.into_iter().fold(f32::MAX, f32::min);
+        let difference_percent = cpu_percent - destination.cpu_percent;
+        if difference_percent < MIN_SHEDDING_PERCENT.max((1.0 - MAX_CPU_RATIO) * cpu_percent) {
+            return Vec::new();
+        }
+        select_groups(list_settled_groups(members), difference_percent, room_percent, can_leave)
+    }
+}
+
+/// Whether most of the CPU time of `group` is that of settled members. Others will follow their traffic anyway.
+fn is_settled(group: &[&Member]) -> bool {
+    let settled = group.iter().filter(|member| member.is_settled);
+    2.0 * settled.map(|member| member.cpu_percent).sum::<f32>() >= sum_cpu(group)
+}
+
+fn list_settled_groups(members: &[Member]) -> Vec<Vec<&Member>> {
+    collect_groups(members).into_values().filter(|group| is_settled(group)).collect()
+}
+
+fn is_growing(group: &[&Member]) -> bool {
+    let remote_rates = group.iter().map(|member| member.scattered_share * member.message_rate);
+    group.iter().filter(|member| member.is_new).count() >= MIN_NEW_MEMBER_COUNT
+        && remote_rates.sum::<f32>() > MIN_GROWING_REMOTE_SHARE * sum_rate(group)
+}
+
+/// Returns the smallest growing group, if `destination` has much less CPU time than the groups that would stay.
+pub fn select_growing_group(
     members: &[Member],
-    source_percent: f32,
-    destination_percent: f32,
+    load_percent: f32,
+    destination: Usage,
+) -> Vec<&Member> {
+    let mut groups = Vec::from_iter(collect_groups(members).into_values());
+    let growing = groups.iter().enumerate().filter(|(_, group)| is_growing(group));
+    let Some((index, _)) = growing.min_by_key(|(_, group)| group.len()) else { return Vec::new() };
+    let group = groups.swap_remove(index);
+    let estimate_cpu = |group: &Vec<&Member>| match is_settled(group) {
+        _ if is_growing(group) => sum_cpu(group).max(GROWING_GROUP_PERCENT),
+        true => sum_cpu(group),
+        false => 0.0,
+    };
+    let staying_percent: f32 = groups.iter().map(estimate_cpu).sum();
+    let is_better = group.len() <= MAX_GROWING_SIZE
+        && staying_percent >= GROWING_GROUP_PERCENT
+        && destination.cpu_percent < MAX_CPU_RATIO * staying_percent
+        && destination.load_percent < load_percent.min(MAX_ACCEPTING_PERCENT);
+    if is_better { group } else { Vec::new() }
+}
+
+/// Takes the members that lose the fewest local messages for their CPU time. The busiest one always stays.
+fn select_single_members(
+    members: &[Member],
+    excess_percent: f32,
+    room_percent: f32,
     mut can_leave: impl FnMut(&Member) -> bool,
 ) -> Vec<&Member> {
-    let room_percent = MAX_ACCEPTING_PERCENT - destination_percent;
-    let selected =
-        select_groups(members, source_percent - destination_percent, room_percent, &mut can_leave);
-    if !selected.is_empty() || source_percent <= OVERLOAD_PERCENT {
-        return selected;
-    }
-    // The members that lose the fewest local messages for their load are first. The busiest one always stays.
-    let mut members = Vec::from_iter(members.iter().filter(|member| member.load_percent > 0.0));
-    members.sort_by(|left, right| left.load_percent.total_cmp(&right.load_percent));
+    let get_added_percent =
+        |member: &Member| REMOTE_MESSAGE_PERCENT * member.local_share * member.message_rate;
+    let mut members = Vec::from_iter(members);
+    members.sort_by(|left, right| left.cpu_percent.total_cmp(&right.cpu_percent));
     members.pop();
-    let get_cost = |member: &Member| member.local_share * member.message_rate / member.load_percent;
+    members.retain(|member| member.cpu_percent - get_added_percent(member) > MIN_MEMBER_PERCENT);
+    let get_cost =
+        |member: &Member| (get_added_percent(member) + MIN_MEMBER_PERCENT) / member.cpu_percent;
     members.sort_by(|left, right| get_cost(left).total_cmp(&get_cost(right)));
     let mut shed_percent = 0.0;
     members.retain(|member| {
-        let is_selected = source_percent - shed_percent > RELIEVED_PERCENT
-            && shed_percent + member.load_percent <= room_percent
+        let is_selected = shed_percent < excess_percent
+            && shed_percent + member.cpu_percent <= room_percent
             && can_leave(member);
-        shed_percent += if is_selected { member.load_percent } else { 0.0 };
+        shed_percent += if is_selected { member.cpu_percent } else { 0.0 };
         is_selected
     });
     members
 }
 
-/// Takes the busiest groups that even out `difference_percent`, or none if they are too small to matter.
+/// Takes the busiest `groups` that even out `difference_percent`, or none if they are too small to matter.
 fn select_groups(
-    members: &[Member],
+    groups: Vec<Vec<&Member>>,
     difference_percent: f32,
     room_percent: f32,
     mut can_leave: impl FnMut(&Member) -> bool,
 ) -> Vec<&Member> {
     let even_percent = room_percent.min(difference_percent / 2.0);
-    let groups = collect_groups(members).into_values();
-    let mut groups = Vec::from_iter(groups.map(|members| (sum_load(&members), members)));
+    let mut groups = Vec::from_iter(groups.into_iter().map(|members| (sum_cpu(&members), members)));
+    groups
+        .retain(|(cpu_percent, members)| *cpu_percent >= MIN_MEMBER_PERCENT * members.len() as f32);
     groups.sort_by(|left, right| right.0.total_cmp(&left.0));
     let (mut selected, mut shed_percent) = (Vec::new(), 0.0);
-    for (load_percent, mut members) in groups {
-        // A hub that cannot move may carry most of its group's load.
-        let large_members =
-            members.iter().filter(|member| member.load_percent > load_percent / 8.0);
+    for (cpu_percent, mut members) in groups {
+        // A hub that cannot move may carry most of its group's CPU time.
+        let large_members = members.iter().filter(|member| member.cpu_percent > cpu_percent / 8.0);
         let staying_members =
             Vec::from_iter(large_members.copied().filter(|member| !can_leave(member)));
-        let total_percent = shed_percent + load_percent - sum_load(&staying_members);
+        let total_percent = shed_percent + cpu_percent - sum_cpu(&staying_members);
         if total_percent > room_percent.min(MAX_SHED_SHARE * difference_percent) {
             continue;
         }
@@ -91,7 +202,7 @@ fn select_groups(
             is_leaving
         });
         if cut_rate <= MAX_CUT_SHARE * message_rate {
-            shed_percent += sum_load(&members);
+            shed_percent += sum_cpu(&members);
             selected.append(&mut members);
         }
         if shed_percent >= 0.75 * even_percent {

@@ -19,6 +19,7 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use automatic::OfferRefusal;
 use lifetimes::{Lifetimes, ModuleTag};
 use rustc_hash::FxHashMap;
 use vatwork_abi::ModuleHash;

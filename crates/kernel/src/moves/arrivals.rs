@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     Kernel,
+    lifecycle::placement::OfferRefusal,
     storage::{
         routes::{Route, RouteState},
         schema::{AcceptedOfferKey, ArrivalKey},
@@ -38,7 +39,18 @@ impl Kernel {
         offer: ImageOffer,
         hint: Option<MoveHint>,
     ) {
-        let admission = self.admit_move(hint.as_ref());
+        let admission =
+            match self.admit_move((source, component), offer.estimate_pause(), hint.as_ref()) {
+                Ok(()) => Ok(()),
+                Err(OfferRefusal::Failure(cause)) => Err(cause),
+                Err(OfferRefusal::Deferral(delay)) => {
+                    return self.send_move_signal(
+                        source,
+                        component,
+                        MoveSignal::Deferral(id, delay),
+                    );
+                }
+            };
         let answer = admission.and_then(|()| match self.accept_image_offer(component, &offer) {
             Poll::Ready(result) => result.map(Some),
             Poll::Pending => Ok(None),

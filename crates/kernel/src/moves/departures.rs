@@ -113,7 +113,8 @@ fn wait_for(is_awaited: bool, subject: &str) -> Result<(), Obstacle> {
 }
 
 impl Kernel {
-    /// Begins a move that no request waits for. Its end calls [`Self::record_move_end`], unless this fails.
+    /// Begins a move that no request waits for. Its end calls [`Self::record_move_end`] or
+    /// [`Self::record_move_deferral`], unless this fails.
     pub(crate) fn start_move(
         &mut self,
         component: HolderId,
@@ -214,6 +215,23 @@ impl Kernel {
             }
         }
         self.wake_task(MOVE_TASK);
+    }
+
+    /// The destination has recorded nothing, and the component has not stopped. So this is no aborted move.
+    pub(super) fn receive_deferral(
+        &mut self,
+        component: ComponentId,
+        id: AttemptId,
+        delay: Duration,
+    ) {
+        let holder = self.get_holder_id(component);
+        let departure = self.moves.departures.get(&holder);
+        if departure.is_some_and(|departure| departure.id == id && departure.phase == Phase::Offer)
+        {
+            self.moves.departures.remove(&holder);
+            self.end_image_preparation(holder);
+            self.record_move_deferral(component, delay);
+        }
     }
 
     pub(super) fn receive_hold_answer(

@@ -47,7 +47,7 @@ mod requests;
 mod routes;
 mod transfer_slots;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 pub use arrivals::Arrival;
 pub use held_messages::HeldQueues;
@@ -114,6 +114,8 @@ pub enum MoveSignal {
     Cancellation,
     /// To the home, before `Collection`.
     RolloutExit(Box<crate::inspect::rollout_targets::RolloutExit>),
+    /// Answers the first `Offer` of an automatic move, and ends it. The destination takes no other for this long.
+    Deferral(AttemptId, Duration),
 }
 
 /// All of this is volatile. A new leader aborts the moves that it can, and reads the held messages again.
@@ -199,6 +201,7 @@ impl Kernel {
                 self.receive_offer(peer, component, id, offer, hint)
             }
             MoveSignal::OfferAnswer(id, answer) => self.receive_offer_answer(component, id, answer),
+            MoveSignal::Deferral(id, delay) => self.receive_deferral(component, id, delay),
             MoveSignal::Hold { version, source } => {
                 self.receive_hold(peer, component, version, source)
             }
@@ -237,6 +240,7 @@ impl Kernel {
         let is_valid = match *signal {
             MoveSignal::Offer(..)
             | MoveSignal::OfferAnswer(..)
+            | MoveSignal::Deferral(..)
             | MoveSignal::Held(_)
             | MoveSignal::Withdrawal
             | MoveSignal::Cancellation => true,

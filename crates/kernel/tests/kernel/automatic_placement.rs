@@ -315,25 +315,26 @@ fn measure_concurrent_arrivals(source_count: u32) -> u64 {
     fixture.client.run_until_idle();
     let arrival_count = callees.iter().filter(|callee| fixture.get_host(**callee) == 2).count();
     assert!(arrival_count > 0, "no component moved to shard 2 with source_count={source_count}");
-    assert_eq!(fixture.count_moves().0, arrival_count as u64, "a move had another destination");
+    assert_eq!(fixture.count_moves(), (arrival_count as u64, 0), "another destination, or aborts");
     peak_count
 }
 
-// known issue: Hangs and crashes
-// trigger: Components in dozens of shards start using one busy hub
-// effect: Their [simultaneous moves](journal/bugs/termination-after-moves.md) stall its shard, for 4 to 7 s on 80 machines. The test only counts moves.
-// avoid: Run `vatwork cluster placement off`.
-/// Each source limits its own moves. The destination refuses them only by its average load, and does not count them.
 #[test]
-#[should_panic(expected = "concurrent arrivals grow with the number of source shards")]
-fn expected_failure_of_concurrent_arrivals_from_many_shards() {
-    let source_counts = [16, 64];
-    let peak_counts = source_counts.map(measure_concurrent_arrivals);
-    assert!(
-        peak_counts[1] <= 2 * peak_counts[0],
-        "concurrent arrivals grow with the number of source shards: \
-         source_counts={source_counts:?} peak_counts={peak_counts:?}"
-    );
+fn concurrent_arrivals_do_not_grow_with_the_number_of_source_shards() {
+    let peak_counts = [16, 64].map(measure_concurrent_arrivals);
+    assert!(peak_counts[1] <= 2 * peak_counts[0], "peak_counts={peak_counts:?}");
+}
+
+#[test]
+fn shard_on_a_busy_worker_gets_no_component_until_that_has_time() {
+    let mut fixture = Fixture::new(3);
+    let callee = fixture.spawn_pair(2, 3);
+    fixture.client.get_shard(2).load.other_percent = 95;
+    fixture.run_traffic(60);
+    assert_eq!(fixture.count_moves(), (0, 0));
+    fixture.client.get_shard(2).load.other_percent = 0;
+    fixture.run_traffic(10);
+    assert_eq!((fixture.get_host(callee), fixture.count_moves()), (2, (1, 0)));
 }
 
 /// Its state is the `Spawner` and its children's module. Each call spawns a child, which gets the call's arguments.

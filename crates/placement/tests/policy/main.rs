@@ -1,6 +1,7 @@
 //! The policy on simulated clusters.
 
 mod cluster;
+mod full_size;
 mod survey;
 mod traffic;
 
@@ -21,7 +22,7 @@ fn settle_cluster(seed: u64, shard_count: usize, traffic: &impl Traffic) -> Clus
 }
 
 fn count_loaded_shards(cluster: &Cluster) -> usize {
-    cluster.load_percents.iter().filter(|percent| **percent > 1.0).count()
+    cluster.list_loads().iter().filter(|percent| **percent > 1.0).count()
 }
 
 #[test]
@@ -71,7 +72,7 @@ fn pairs_come_together_in_a_cluster_whose_shards_are_all_busy() {
     cluster.run_traffic(&traffic, 120);
     let figures = cluster.run_traffic(&traffic, 10);
     assert!(figures.get_local_operation_share() > 0.98, "{figures:?}");
-    let loads = &cluster.load_percents;
+    let loads = cluster.list_loads();
     assert!(loads.iter().all(|percent| *percent < 85.0), "loads={loads:?}");
 }
 
@@ -117,7 +118,7 @@ fn added_shards_get_whole_markets() {
         cluster.add_shards(3);
         cluster.run_traffic(&traffic, 180);
         let figures = cluster.run_traffic(&traffic, 30);
-        let loads = &cluster.load_percents;
+        let loads = cluster.list_loads();
         assert!(count_loaded_shards(&cluster) >= 5, "seed={seed} loads={loads:?}");
         assert!(cluster.get_max_load() < 0.8 * previous_load, "seed={seed} loads={loads:?}");
         assert!(figures.get_local_operation_share() > 0.98, "seed={seed} {figures:?}");
@@ -136,7 +137,7 @@ fn market_leaves_the_shard_of_a_hub_that_cannot_move_and_has_once_talked_to_it()
     cluster.add_shards(3);
     cluster.run_traffic(&traffic, 150);
     let figures = cluster.run_traffic(&traffic, 10);
-    assert!(cluster.count_components()[0] < 10, "loads={:?}", cluster.load_percents);
+    assert!(cluster.count_components()[0] < 10, "loads={:?}", cluster.list_loads());
     assert!(figures.get_local_operation_share() > 0.99 && figures.move_count <= 2, "{figures:?}");
 }
 
@@ -174,7 +175,7 @@ fn neighbours_of_a_component_that_becomes_hot_leave_and_do_not_return() {
     assert_eq!(cluster.count_components()[hub_shard], 200);
     cluster.delivery_us = 500.0;
     cluster.run_traffic(&traffic, 90);
-    assert!(cluster.get_max_load() < 70.0, "loads={:?}", cluster.load_percents);
+    assert!(cluster.get_max_load() < 70.0, "loads={:?}", cluster.list_loads());
     assert_eq!(cluster.components[0].shard, hub_shard);
     let remaining_count = cluster.count_components()[hub_shard];
     cluster.run_traffic(&traffic, 300);

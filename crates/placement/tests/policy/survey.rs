@@ -2,6 +2,7 @@
 
 use crate::{
     cluster::Cluster,
+    full_size::Run,
     traffic::{Graph, Lifecycle, Settlement, Shape, Traffic},
 };
 
@@ -77,4 +78,15 @@ fn print_figures_of_every_shape() {
         }
         threads.into_iter().for_each(|thread| print!("{}", thread.join().unwrap()));
     });
+}
+
+#[test]
+#[ignore = "prints figures, and takes a minute of CPU time"]
+fn print_figures_at_full_size() {
+    let seeds = get_seed()..get_seed() + 6;
+    let cases = seeds.map(|seed| (seed, 0.1)).chain([(6, 0.0), (6, 1.0)]);
+    for (seed, cross_share) in cases {
+        let figures = Run::new(seed, cross_share, 120).describe_figures();
+        println!("seed={seed} cross_share={cross_share} {figures}");
+    }
 }

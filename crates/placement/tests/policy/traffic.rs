@@ -1,5 +1,7 @@
 //! The call graphs of the benchmarks, and of other shapes.
 
+use std::cell::Cell;
+
 use rand::{
     Rng, SeedableRng,
     distr::{Distribution, weighted::WeightedIndex},
@@ -43,19 +45,90 @@ pub struct Settlement {
 
 impl Settlement {
     pub fn new(market_count: usize) -> Self {
+        Self::with_skew(market_count, 0.99)
+    }
+
+    pub fn with_skew(market_count: usize, skew: f64) -> Self {
         Self {
             market_count,
             cross_share: 0.0,
             unrelated_share: 0.0,
             drift: 0,
-            accounts: create_zipf(market_count * ACCOUNTS_PER_MARKET, 0.99),
-            ranks: create_zipf(ACCOUNTS_PER_MARKET, 0.99),
+            accounts: create_zipf(market_count * ACCOUNTS_PER_MARKET, skew),
+            ranks: create_zipf(ACCOUNTS_PER_MARKET, skew),
         }
     }
 
     pub fn get_account(&self, market: usize, rank: usize) -> usize {
         let first_account = 1 + self.market_count * (1 + CONTRACTS_PER_MARKET);
         first_account + rank * self.market_count + (market + rank * self.drift) % self.market_count
+    }
+
+    pub fn get_registry(&self, market: usize) -> usize {
+        1 + market
+    }
+
+    fn get_contract(&self, market: usize, index: usize) -> usize {
+        1 + self.market_count * (1 + index) + market
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum SetupPhase {
+    /// The hub subscribes to each contract, and lists each account in its registry.
+    Creation,
+    /// Each account subscribes to the hub and to each contract of its market, 40 times in all to each kind.
+    Approval,
+    /// The hub sends two batches of permits to each account.
+    Permits,
+}
+
+/// One phase of the set-up of `settlement`, which visits the members in order.
+pub struct Setup<'a> {
+    settlement: &'a Settlement,
+    phase: SetupPhase,
+    rate: u32,
+    next_member: Cell<usize>,
+}
+
+impl<'a> Setup<'a> {
+    /// `rate` is in members per second.
+    pub fn new(settlement: &'a Settlement, phase: SetupPhase, rate: u32) -> Self {
+        Self { settlement, phase, rate, next_member: Cell::new(settlement.get_contract(0, 0)) }
+    }
+}
+
+impl Traffic for Setup<'_> {
+    fn count_components(&self) -> usize {
+        self.settlement.count_components()
+    }
+
+    fn get_rate(&self) -> u32 {
+        self.rate
+    }
+
+    fn draw_operation(&self, _: &mut Random, operation: &mut Operation) {
+        let (settlement, member) = (self.settlement, self.next_member.get());
+        self.next_member.set(member + 1);
+        operation.target = 0;
+        let market = (member - 1) % settlement.market_count;
+        let is_account = member >= settlement.get_account(0, 0);
+        match (self.phase, is_account) {
+            _ if member >= self.count_components() => {}
+            (SetupPhase::Creation, false) => operation.messages.push((0, member)),
+            (SetupPhase::Creation, true) => {
+                operation.messages.push((0, settlement.get_registry(market)))
+            }
+            (SetupPhase::Approval, true) => {
+                operation.messages.push((0, member));
+                for index in 0..CONTRACTS_PER_MARKET {
+                    let contract = settlement.get_contract(market, index);
+                    operation.messages.extend([(member, 0), (member, contract)]);
+                }
+            }
+            (SetupPhase::Permits, true) => operation.messages.extend([(0, member); 4]),
+            _ => {}
+        }
     }
 }
 
@@ -91,7 +164,8 @@ impl Traffic for Settlement {
             .into_iter()
             .find(|party| *party != account)
             .unwrap();
-        let (registry, contract) = (1 + market, 1 + count + contract_index * count + market);
+        let (registry, contract) =
+            (self.get_registry(market), self.get_contract(market, contract_index));
         operation.target = contract;
         for (payer, payee) in [(account, party), (party, account)] {
             let messages = [(contract, registry), (contract, payer), (contract, payer)];

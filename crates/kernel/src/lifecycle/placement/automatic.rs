@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatwork_placement::{LoadReport, Move, Policy, ShardView, get_load_ceiling};
+use vatwork_placement::{LoadReport, Move, Offer, Policy, ShardView};
 use vatwork_types::{ComponentId, ShardId};
 
 use crate::{
@@ -16,6 +16,18 @@ use crate::{
 const PLACEMENT_TASK: Task = Task::for_shard(TaskKind::Placement, WorkClass::Foreground);
 /// A component stays if a move would stop it for longer.
 const MAX_ESTIMATED_PAUSE: Duration = Duration::from_millis(50);
+
+/// Why a shard does not accept an offer.
+pub(crate) enum OfferRefusal {
+    /// It has no time to spare. The source may offer again after this delay.
+    Deferral(Duration),
+    Failure(String),
+}
+
+/// The export and the import each take about half of the pause.
+fn to_move_cost(estimated_pause: Duration) -> Duration {
+    estimated_pause / 2
+}
 
 struct KernelView<'a> {
     kernel: &'a mut Kernel,
@@ -35,6 +47,10 @@ impl KernelView<'_> {
 impl ShardView for KernelView<'_> {
     fn get_load_percent(&self) -> u8 {
         self.kernel.get_sustained_load_percent()
+    }
+
+    fn get_own_load_percent(&self) -> u8 {
+        self.kernel.get_own_load_percent()
     }
 
     fn get_destinations(&self) -> &[ShardId] {
@@ -59,6 +75,10 @@ impl ShardView for KernelView<'_> {
             })
     }
 
+    fn estimate_move_cost(&mut self, component: ComponentId) -> Duration {
+        to_move_cost(self.kernel.estimate_move_pause(self.kernel.get_holder_id(component)))
+    }
+
     fn request_report(&mut self, shard: ShardId) {
         if self.are_all_shards_available {
             self.kernel.channels.get_signals_mut(shard).needs_prompt_ack = true;
@@ -78,8 +98,8 @@ impl Kernel {
     }
 
     pub(crate) fn create_placement_report(&self) -> Option<LoadReport> {
-        let component_count = self.lifecycle.placer.policy.as_ref()?.count_components();
-        Some(LoadReport { load_percent: self.get_sustained_load_percent(), component_count })
+        let policy = self.lifecycle.placer.policy.as_ref()?;
+        Some(policy.create_report(self.now.monotonic, self.get_sustained_load_percent()))
     }
 
     pub(crate) fn receive_placement_report(&mut self, peer: ShardId, report: Option<LoadReport>) {
@@ -120,19 +140,34 @@ impl Kernel {
     }
 
     /// Decides whether this shard accepts a move, which is automatic if it has a `hint`. The source's knowledge of it may be out of date.
-    pub(crate) fn admit_move(&self, hint: Option<&MoveHint>) -> Result<(), String> {
+    pub(crate) fn admit_move(
+        &mut self,
+        (source, component): (ShardId, ComponentId),
+        estimated_pause: Duration,
+        hint: Option<&MoveHint>,
+    ) -> Result<(), OfferRefusal> {
         if self.is_draining() {
-            return Err("it is draining, until `vatwork cluster undrain-shard`".to_owned());
+            let cause = "it is draining, until `vatwork cluster undrain-shard`";
+            return Err(OfferRefusal::Failure(cause.to_owned()));
         }
         let Some(hint) = hint else { return Ok(()) };
-        match self.create_placement_report() {
-            None => Err("it takes no part in automatic placement".to_owned()),
-            Some(LoadReport { load_percent, .. })
-                if f32::from(load_percent) > get_load_ceiling(hint.load_percent) =>
-            {
-                Err(format!("it has load_percent={load_percent}"))
-            }
-            Some(_) => Ok(()),
+        // A burst slows the arrivals at once, and its end does not hasten them.
+        let load_percent = self.get_sustained_load_percent().max(self.get_load_percent());
+        let Some(policy) = &mut self.lifecycle.placer.policy else {
+            return Err(OfferRefusal::Failure(
+                "it takes no part in automatic placement".to_owned(),
+            ));
+        };
+        let cost = to_move_cost(estimated_pause);
+        let offer = Offer { component, source, source_percent: hint.load_percent, cost };
+        policy.admit_offer(self.now.monotonic, offer, load_percent).map_err(OfferRefusal::Deferral)
+    }
+
+    /// The destination of `component` takes no automatic offer for `delay`.
+    pub(crate) fn record_move_deferral(&mut self, component: ComponentId, delay: Duration) {
+        if let Some(policy) = &mut self.lifecycle.placer.policy {
+            policy.record_deferral(self.now.monotonic, component, delay);
+            self.schedule_placement_step();
         }
     }
 
@@ -142,7 +177,12 @@ impl Kernel {
         self.statistics.move_count += u64::from(has_left);
         self.statistics.aborted_move_count += u64::from(!has_left);
         if let Some(policy) = &mut self.lifecycle.placer.policy {
-            policy.record_move_end(self.now.monotonic, component, has_left);
+            let request = policy.record_move_end(self.now.monotonic, component, has_left);
+            if let Some(Move { destination, reason, series_length, .. }) =
+                request.filter(|_| has_left)
+            {
+                tracing::info!(shard = %self.shard, %component, %destination, %reason, series_length, "exporting a component automatically");
+            }
             self.schedule_placement_step();
         }
     }
