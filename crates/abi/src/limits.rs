@@ -20,6 +20,7 @@ pub const MAX_MODULE_BYTES: usize = 8 << 20;
 pub const MAX_EVENT_BYTES: usize = 64 << 10;
 /// Longest name of a stream.
 pub const MAX_STREAM_NAME_BYTES: usize = 64;
-/// Most streams in use in one shard: those that the modules with one name have created, and all.
+/// Most streams in one shard that the components of one spawn tree and one module name have created.
 pub const MAX_MODULE_STREAM_COUNT: usize = 64;
-pub const MAX_SHARD_STREAM_COUNT: usize = 1024;
+/// Most streams that such components of one home use in another shard.
+pub const MAX_VISITOR_STREAM_COUNT: usize = 1024;

@@ -108,16 +108,17 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
     (!row_counts.is_empty()).then(|| format!("leaked row_counts={row_counts:?} cycles={cycles:?}"))
 }
 
-/// A shard has [`STREAM`] once for its own components, and once for each other home whose
+/// A shard has [`STREAM`] once for its own components, and once for each spawn tree and other home whose
 /// components it has hosted. All modules have one name. Each row lasts until the retention ends.
 fn has_unexpected_stream_name(cluster: &Cluster) -> bool {
     let module_name = create_manifest(&[], &[], 1).name;
     read_committed_shards(cluster, |shards| {
         shards.iter().any(|&(host, reader)| {
-            let homes = shards.iter().map(|(home, _)| home).filter(|home| **home != host);
-            let foreign_names = homes.map(|home| format!("{home}/{module_name}/{STREAM}"));
-            let expected_names = Vec::from_iter(foreign_names.chain([STREAM.to_owned()]));
-            list_stream_names(reader).iter().any(|name| !expected_names.contains(name))
+            list_stream_names(reader).iter().any(|name| match Vec::from_iter(name.split('/'))[..] {
+                [STREAM] => false,
+                [home, _root, module, STREAM] => home == host.to_string() || module != module_name,
+                _ => true,
+            })
         })
     })
 }

@@ -42,13 +42,13 @@ const MAX_CHUNK_BYTES: usize = 16 << 10;
 /// What a chunk counts as beyond its events.
 const CHUNK_OVERHEAD_BYTES: u64 = 64;
 
-/// Precedes the name of a stream in the row by which a host counts the names that the components of one module and one
+/// Precedes the name of a stream in the row by which a host counts the names that the components of one `creator` and one
 /// other `home` use. Such a row has no events, and expires like any other. No valid name contains a slash.
-fn format_foreign_prefix(home: ShardId, module_name: &str) -> String {
-    format!("{home}/{module_name}/")
+fn format_foreign_prefix(home: ShardId, creator: &str) -> String {
+    format!("{home}/{creator}/")
 }
 
-/// The stream names in the rows of a shard. One that a host counts for another home is `HOME/MODULE/STREAM`.
+/// The stream names in the rows of a shard. One that a host counts for another home is `HOME/ROOT/MODULE/STREAM`.
 pub fn list_stream_names(reader: &dyn StateReader) -> Vec<String> {
     let mut names = Vec::new();
     visit_rows(reader, |StreamKey(name), _| names.push(name));
@@ -58,7 +58,8 @@ pub fn list_stream_names(reader: &dyn StateReader) -> Vec<String> {
 /// A stream whose name is in use in this shard.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Stream {
-    /// The name of the module that has used the stream first. Empty if that was outside its component's home.
+    /// `ROOT/MODULE` of the component that has used the stream first, or only `MODULE` in format version 4. Empty if
+    /// that was outside its home.
     creator: String,
     /// The sum of the sizes of its chunks.
     pub retained_bytes: u64,
@@ -129,22 +130,22 @@ impl Kernel {
     }
 
     /// Appends `event`, of a component that this shard hosts, to the partition of that component's home.
-    fn route_event(&mut self, stream: String, module_name: &str, event: StreamEvent) {
+    fn route_event(&mut self, stream: String, creator: &str, event: StreamEvent) {
         match event.component.shard {
-            home if home == self.shard => self.append_event(stream, module_name, event),
+            home if home == self.shard => self.append_event(stream, creator, event),
             home => {
-                self.register_stream(&(format_foreign_prefix(home, module_name) + &stream), "");
+                self.register_stream(&(format_foreign_prefix(home, creator) + &stream), "");
                 self.send_item(home, Item::StreamEvent(stream, Box::new(event)));
             }
         }
     }
 
-    /// `module_name` is empty for an event from another shard.
-    pub(crate) fn append_event(&mut self, stream: String, module_name: &str, event: StreamEvent) {
+    /// `creator` is empty for an event from another shard.
+    pub(crate) fn append_event(&mut self, stream: String, creator: &str, event: StreamEvent) {
         let position = self.allocate_position(Epoch(self.names.get_epoch()));
         let mut added_bytes = 0;
         if !self.streams.open_chunks.contains_key(&stream) {
-            self.register_stream(&stream, module_name);
+            self.register_stream(&stream, creator);
             self.streams.open_chunks.insert(stream.clone(), OpenChunk::default());
             added_bytes += CHUNK_OVERHEAD_BYTES;
             // A read closes the chunk of its stream, so no reader waits while one is open.
@@ -168,12 +169,12 @@ impl Kernel {
         }
     }
 
-    fn register_stream(&mut self, stream: &str, module_name: &str) {
+    fn register_stream(&mut self, stream: &str, creator: &str) {
         let key = StreamKey(stream.to_owned());
         if self.store.get(key.clone()).is_some() {
             return;
         }
-        let (creator, first_time_us) = (module_name.to_owned(), self.get_service_time_us());
+        let (creator, first_time_us) = (creator.to_owned(), self.get_service_time_us());
         self.store
             .insert(key, Stream { creator, retained_bytes: 0, last_sequence: 0, first_time_us });
         // A new leader starts the retention task if this row exists.

@@ -6,9 +6,9 @@ use serde::de::IgnoredAny;
 use vatwork_abi::{
     Record, Value, check_stream_name,
     codec::decode_value,
-    limits::{MAX_EVENT_BYTES, MAX_MODULE_STREAM_COUNT, MAX_SHARD_STREAM_COUNT},
+    limits::{MAX_EVENT_BYTES, MAX_MODULE_STREAM_COUNT, MAX_VISITOR_STREAM_COUNT},
 };
-use vatwork_types::{TraceId, streams::StreamEvent};
+use vatwork_types::{ComponentId, TraceId, streams::StreamEvent};
 
 use super::format_foreign_prefix;
 use crate::{
@@ -39,46 +39,58 @@ pub fn check_event(stream: &str, value: &Value) -> Result<(), String> {
         .map_err(|error| format!("an event of stream={stream} is malformed: {error}"))
 }
 
-/// Whether a component can use `new_count` more names. `foreign_prefix` is present if it is outside its home.
-///
-/// A move must make no append trap. So such a component is refused only if the names that its module has used here would
-/// alone exceed its home's limit: this shard does not know which module has created them there. And its names count
-/// toward no limit of other components, here or in its home.
-fn check_stream_counts(
+/// Whose limit a new stream counts toward. It includes the root of the spawn tree, which no component can choose, so
+/// no component uses up the names of another tree.
+fn format_creator(
     store: &mut Store,
+    (holder, component): (HolderId, ComponentId),
     module_name: &str,
+) -> String {
+    let root = store.get_ancestors(holder).first().copied().unwrap_or(component);
+    format!("{root}/{module_name}")
+}
+
+/// Whether `creator` can use `new_count` more names. `foreign_prefix` is present if the component is outside its home.
+///
+/// This shard does not know who has created the names in another home. So there every name in use counts, toward a
+/// higher limit of its own.
+fn check_stream_count(
+    store: &mut Store,
+    creator: &str,
     foreign_prefix: Option<&str>,
     new_count: usize,
 ) -> Result<(), String> {
-    let mut rows = store.scan_prefix::<StreamKey>(());
+    let rows = store.scan_prefix::<StreamKey>(()).into_iter();
     match foreign_prefix {
-        Some(prefix) => rows.retain(|(StreamKey(name), _)| name.starts_with(prefix)),
-        None => rows.retain(|(_, row)| !row.creator.is_empty()),
+        Some(prefix) => {
+            let count = rows.filter(|(StreamKey(name), _)| name.starts_with(prefix)).count();
+            check_limit("visitor_stream_count", count + new_count, MAX_VISITOR_STREAM_COUNT)
+        }
+        None => {
+            let count = rows.filter(|(_, row)| row.creator == creator).count();
+            check_limit("module_stream_count", count + new_count, MAX_MODULE_STREAM_COUNT)
+        }
     }
-    if foreign_prefix.is_none() {
-        let own_count = rows.iter().filter(|(_, row)| row.creator == module_name).count();
-        check_limit("module_stream_count", own_count + new_count, MAX_MODULE_STREAM_COUNT)?;
-    }
-    check_limit("shard_stream_count", rows.len() + new_count, MAX_SHARD_STREAM_COUNT)
 }
 
 impl StagedEvents {
     pub fn stage_event(
         &mut self,
         store: &mut Store,
-        component: HolderId,
+        producer @ (holder, _): (HolderId, ComponentId),
         module_name: &str,
         stream: String,
         event: Record,
     ) -> Result<(), String> {
         check_event(&stream, &event.value)?;
-        let prefix = match component.kind {
-            HolderKind::Foreign(home) => Some(format_foreign_prefix(home, module_name)),
+        let creator = format_creator(store, producer, module_name);
+        let prefix = match holder.kind {
+            HolderKind::Foreign(home) => Some(format_foreign_prefix(home, &creator)),
             _ => None,
         };
         let key = StreamKey(prefix.clone().unwrap_or_default() + &stream);
         if store.get(key).is_none() && self.new_streams.insert(stream.clone()) {
-            check_stream_counts(store, module_name, prefix.as_deref(), self.new_streams.len())
+            check_stream_count(store, &creator, prefix.as_deref(), self.new_streams.len())
                 .map_err(|cause| format!("cannot create stream={stream}: {cause}"))?;
         }
         self.events.push((stream, event));
@@ -108,9 +120,13 @@ impl Kernel {
         (trace, unix_time_us): (TraceId, u64),
         staged: StagedEvents,
     ) {
+        if staged.is_empty() {
+            return;
+        }
+        let component = self.get_component_id(holder);
+        let creator = format_creator(&mut self.store, (holder, component), module_name);
         for (stream, Record { schema_version, value }) in staged.events {
-            let (component, row) =
-                (self.get_component_id(holder), self.store.get_component(holder));
+            let row = self.store.get_component(holder);
             let event = StreamEvent {
                 component,
                 incarnation: row.incarnation,
@@ -120,7 +136,7 @@ impl Kernel {
                 schema_version,
                 body: value.body.into(),
             };
-            self.route_event(stream, module_name, event);
+            self.route_event(stream, &creator, event);
         }
     }
 }

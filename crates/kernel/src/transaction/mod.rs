@@ -410,10 +410,10 @@ impl<'a> Scope<'a> {
                 Ok(SyscallResult::Done)
             }
             Syscall::AppendEvent { stream, event } => {
-                let Transaction { changes, version, .. } = self.transaction;
+                let Transaction { changes, component, version, .. } = self.transaction;
                 changes.events.stage_event(
                     self.store,
-                    self.holder,
+                    (self.holder, *component),
                     &version.manifest.name,
                     stream,
                     event,

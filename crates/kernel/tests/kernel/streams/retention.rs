@@ -73,29 +73,26 @@ fn flood_stays_near_the_size_limit_and_evicts_no_other_stream() {
 }
 
 #[test]
-fn names_are_limited_for_each_module_and_shard_until_their_events_expire() {
+fn names_are_limited_for_each_spawn_tree_until_their_events_expire() {
     let mut client = create_client(2);
-    let mut causes = Vec::new();
-    let module_count = MAX_SHARD_STREAM_COUNT / MAX_MODULE_STREAM_COUNT + 1;
-    let producers = Vec::from_iter((0..module_count).map(|index| {
-        let module = register_producer(&client, &format!("module-{index}"));
-        let producer: Spawned = from_value(&client.try_spawn(1, module, ()).unwrap());
-        producer.root
-    }));
     let create_stream = |client: &mut Client, producer, index: usize| {
         client.try_call(producer, "append", (format!("stream-{index}"), [1], 0))
     };
+    // The last module has the name of the first.
+    let producers = Vec::from_iter((0..18).map(|index| {
+        let module = register_producer(&client, &format!("module-{}", index % 17));
+        from_value::<Spawned>(&client.try_spawn(1, module, ()).unwrap()).root
+    }));
+    // `starts` is the first name of the first producer.
     let mut stream_count = 1;
-    for producer in &producers {
-        causes.extend((0..=MAX_MODULE_STREAM_COUNT).find_map(|_| {
-            let rejection = create_stream(&mut client, *producer, stream_count).err();
-            stream_count += usize::from(rejection.is_none());
-            Some(format!("{:?}", rejection?))
-        }));
+    for (index, producer) in producers.iter().enumerate() {
+        while stream_count < (index + 1) * MAX_MODULE_STREAM_COUNT {
+            create_stream(&mut client, *producer, stream_count).unwrap();
+            stream_count += 1;
+        }
+        let cause = format!("{:?}", create_stream(&mut client, *producer, stream_count));
+        assert!(cause.contains("module_stream_count=65 exceeds limit=64"), "{cause}");
     }
-    assert_eq!((causes.len(), stream_count), (module_count, MAX_SHARD_STREAM_COUNT));
-    assert!(causes[0].contains("module_stream_count=65 exceeds limit=64"), "{causes:?}");
-    assert!(causes[module_count - 1].contains("shard_stream_count=1025"), "{causes:?}");
     create_stream(&mut client, producers[0], stream_count - 1).unwrap();
 
     client.restart_leader(1);
@@ -107,20 +104,23 @@ fn names_are_limited_for_each_module_and_shard_until_their_events_expire() {
 #[test]
 fn moved_component_has_a_limit_of_names_and_leaves_those_of_its_home_free() {
     let mut client = create_client(3);
-    let [visitor, resident] = [2, 2].map(|shard| spawn_producer(&mut client, shard));
-    client.move_component(visitor.admin, 3).unwrap();
+    let [visitor, neighbor, resident] = [2, 2, 2].map(|shard| spawn_producer(&mut client, shard));
+    for producer in [visitor, neighbor] {
+        client.move_component(producer.admin, 3).unwrap();
+    }
     let create_stream = |client: &mut Client, producer: Spawned, index: usize| {
         client.try_call(producer.root, "append", (format!("stream-{index}"), [1], 0))
     };
-    for index in 0..MAX_SHARD_STREAM_COUNT {
+    for index in 0..MAX_VISITOR_STREAM_COUNT {
         create_stream(&mut client, visitor, index).unwrap();
     }
-    let cause = format!("{:?}", create_stream(&mut client, visitor, MAX_SHARD_STREAM_COUNT));
-    assert!(cause.contains("shard_stream_count=1025"), "{cause}");
-    create_stream(&mut client, resident, MAX_SHARD_STREAM_COUNT).unwrap();
+    let cause = format!("{:?}", create_stream(&mut client, visitor, MAX_VISITOR_STREAM_COUNT));
+    assert!(cause.contains("visitor_stream_count=1025"), "{cause}");
+    create_stream(&mut client, resident, MAX_VISITOR_STREAM_COUNT).unwrap();
+    create_stream(&mut client, neighbor, MAX_VISITOR_STREAM_COUNT).unwrap();
 
     client.restart_leader(3);
     client.run_for(RETENTION + Duration::from_secs(5));
     assert_eq!(client.audit_state().table_row_counts.get("streams"), None);
-    create_stream(&mut client, visitor, MAX_SHARD_STREAM_COUNT).unwrap();
+    create_stream(&mut client, visitor, MAX_VISITOR_STREAM_COUNT).unwrap();
 }
