@@ -277,6 +277,45 @@ proptest! {
 }
 
 #[test]
+fn value_inside_a_tagged_enum_must_have_its_own_type() {
+    use serde_bytes::ByteBuf;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Tagged<T> {
+        Only { value: T },
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Side {
+        Buy,
+        Sell(u8),
+    }
+    #[track_caller]
+    fn check_values<T: Serialize + DeserializeOwned + PartialEq + Debug>(
+        valid: Item,
+        mistyped: &[Item],
+    ) {
+        let wrap_value =
+            |value| Item::Map(vec![(item!("type"), item!("Only")), (item!("value"), value)]);
+        assert_accepted::<Tagged<T>>(wrap_value(valid));
+        for value in mistyped {
+            let arguments = create_arguments(wrap_value(value.clone()));
+            let error = decode_arguments::<Arguments<Tagged<T>>>(&arguments).unwrap_err();
+            assert!(error.to_string().contains("invalid type"), "{value:?}: {error}");
+        }
+    }
+    let bytes = Item::Bytes(b"ab".to_vec());
+    check_values::<Tagged<u8>>(
+        item!({"type": "Only", "value": 1}),
+        &[item!({"type": 0, "value": 1}), item!({"type": "Only", 0: 1})],
+    );
+    check_values::<ByteBuf>(bytes.clone(), &[item!("ab"), item!([1, 2])]);
+    check_values::<String>(item!("ab"), &[bytes]);
+    check_values::<Side>(item!({"Buy": null}), &[item!({0: null}), item!({1: 5})]);
+    check_values::<BTreeMap<u8, u8>>(item!({2: 1, 1: 1}), &[]);
+}
+
+#[test]
 fn tagged_enum_is_read_from_a_map_in_any_order_and_not_from_an_array() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(tag = "type")]

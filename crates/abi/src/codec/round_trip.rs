@@ -29,6 +29,14 @@ pub(super) fn check_round_trip(input: &Value, output: &Value, reencode: Reencode
     comparison.compare_items(&input.body, &output.body)
 }
 
+/// Serde's buffer also identifies a field or a variant by its index, or by its name as bytes.
+fn check_member_name(mut key: &[u8]) -> Result {
+    match Token::read(&mut key)? {
+        actual @ (Token::Unsigned(_) | Token::Bytes(_)) => Err(actual.into_type_error(&"a name")),
+        _ => Ok(()),
+    }
+}
+
 struct Comparison<'a> {
     input: &'a Value,
     output: &'a Value,
@@ -49,6 +57,16 @@ impl<'a> Comparison<'a> {
             // Serde's buffer reads a struct or a tagged enum from an array, by position.
             (Token::Array(_), Token::Map(_)) => {
                 Err(CodecError::new(&"invalid type: sequence, expected a map"))
+            }
+            // It also reads a variant from its index, and converts between text and bytes.
+            (actual @ (Token::Unsigned(_) | Token::Bytes(_)), Token::Text(_)) => {
+                Err(actual.into_type_error(&"a string"))
+            }
+            (actual @ (Token::Text(_) | Token::Array(_)), Token::Bytes(_)) => {
+                Err(actual.into_type_error(&"a byte string"))
+            }
+            (Token::Map(_), Token::Text(_)) => {
+                Children::new(input).next().map_or(Ok(()), check_member_name)
             }
             (number, Token::Float(_)) => number.check_float_conversion(output[0] == F32),
             _ => Ok(()),
@@ -86,6 +104,7 @@ impl<'a> Comparison<'a> {
                     may_have_merged = true;
                     Ok(())
                 }
+                (None, _) if let Err(error) = check_member_name(key_item) => Err(error),
                 (None, _) if value == [NULL] => Ok(()),
                 (None, _) => {
                     let output_keys = outputs.iter().map(|output| output.0).collect();
