@@ -35,7 +35,10 @@ def find_release_violations():
         cluster.upgrade_nodes()
         cluster.call("desk", "submit_order", order={})
         for module in (build_module(SOURCE_NAME, "v1"), sampled):
-            verdicts = [cluster.try_upgrade("desk", module, *flags) for flags in ([], ["--allow-removed-methods"])]
+            verdicts = [
+                cluster.try_upgrade("desk", module, "--allow-removed-methods", *flags)
+                for flags in ([], ["--confirm-defaults"])
+            ]
             if verdicts != [False, True]:
                 return [f"the upgrade to {module=} does not depend on the confirmation"]
     return []

@@ -13,10 +13,10 @@ def find_violations():
     with Cluster() as cluster:
         cluster.deploy("ledger", v1)
         cluster.call("ledger", "open_account")
-        assert cluster.try_upgrade("ledger", v2, "--allow-removed-methods")
+        assert cluster.try_upgrade("ledger", v2, "--allow-removed-methods", "--confirm-defaults")
         expected = cluster.call("ledger", "get_account")
-        cluster.try_upgrade("ledger", v3, "--allow-removed-methods")
-        cluster.try_upgrade("ledger", v4, "--allow-removed-methods")
+        cluster.try_upgrade("ledger", v3, "--allow-removed-methods", "--confirm-defaults")
+        cluster.try_upgrade("ledger", v4, "--allow-removed-methods", "--confirm-defaults")
         account = cluster.call("ledger", "get_account")
     return [] if account == expected else [f"account={account}, expected={expected}"]
 

@@ -15,7 +15,12 @@ def find_violations():
         assert cluster.try_upgrade("ledger", v2)
         if IS_CONTROL:
             cluster.run("migrate", "ledger")
-        assert cluster.try_upgrade("ledger", v3, *([] if IS_CONTROL else ["--allow-removed-methods"])) or not IS_CONTROL
+        assert (
+            cluster.try_upgrade(
+                "ledger", v3, *([] if IS_CONTROL else ["--allow-removed-methods", "--confirm-defaults"])
+            )
+            or not IS_CONTROL
+        )
         limit = cluster.call("ledger", "get_limit")
     return [] if limit == 1000 else [f"limit={limit}, expected=1000"]
 

@@ -51,7 +51,7 @@ def find_unanswered_call():
             while not IS_CONTROL and "without overflow checks" not in cluster.run("inspect", "ledger"):
                 assert time.monotonic() < deadline_s, "the component is not suspended"
                 time.sleep(0.2)
-            assert cluster.try_upgrade("ledger", rebuilt, "--allow-removed-methods")
+            assert cluster.try_upgrade("ledger", rebuilt, "--allow-removed-methods", "--confirm-defaults")
             return [] if cluster.call("ledger", "get_account") else ["the queued call has opened no account"]
 
 

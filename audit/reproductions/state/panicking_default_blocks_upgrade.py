@@ -24,7 +24,7 @@ def find_violations():
             cluster.run("migrate", "ledger")
         except CommandError as error:
             print(error)
-        is_accepted = cluster.try_upgrade("ledger", v3, "--allow-removed-methods")
+        is_accepted = cluster.try_upgrade("ledger", v3, "--confirm-defaults")
     return [] if is_accepted else ["the fix is refused, and `migrate` traps"]
 
 

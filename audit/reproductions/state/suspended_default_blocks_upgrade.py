@@ -33,7 +33,7 @@ def find_violations():
                 print(cluster.run("migrate", "ledger", "--timeout", "15"))
             except CommandError as error:
                 print(f"migrate failed: {error}")
-            if not cluster.try_upgrade("ledger", v3, "--allow-removed-methods"):
+            if not cluster.try_upgrade("ledger", v3, "--confirm-defaults"):
                 return ["the fix is refused before and after `migrate`"]
         assert cluster.call("ledger", "count_settlements") == 1
     return []

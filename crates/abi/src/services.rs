@@ -111,6 +111,9 @@ pub struct UpgradeOptions {
     /// Run the checks and `start`, report, and discard every effect.
     pub dry_run: bool,
     pub allow_removed_methods: bool,
+    /// The requester states that the defaults which the check cannot compare are unchanged.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub confirm_defaults: bool,
     /// Refuse unless this is the current incarnation.
     pub expected_incarnation: Option<Incarnation>,
 }

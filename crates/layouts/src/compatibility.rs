@@ -56,31 +56,27 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, RecordLayouts)> {
         verdict.problems.push(format!("the root kind changes from {old_root:?} to {new_root:?}"));
     }
     verdict.describe_trap_policy_changes(&old.manifest, &new.manifest);
-    let mut changed_owners = Vec::new();
     for owner in old.iter_owners() {
         let change_count = verdict.changes.len();
         verdict.describe_schema_changes(owner, check)?;
-        changed_owners.extend((verdict.changes.len() > change_count).then_some(owner));
+        verdict
+            .changed_owners
+            .extend((verdict.changes.len() > change_count).then(|| owner.clone()));
     }
-    // A rebuild of unchanged source adds this handler of the SDK.
-    let sdk_handler = SchemaOwner::Handler(DECISION_HANDLER.into());
-    for owner in
-        new.iter_owners().filter(|owner| old.find_schema(owner).is_none() && **owner != sdk_handler)
-    {
-        verdict.changes.push(format!("{owner} is added"));
-        changed_owners.push(owner);
+    for owner in new.iter_owners() {
+        if old.find_schema(owner).is_none() && !is_added_sdk_handler(owner, old) {
+            verdict.changes.push(format!("{owner} is added"));
+            verdict.changed_owners.push(owner.clone());
+        }
     }
-    verdict.changed_owners.extend(changed_owners.iter().copied().cloned());
-    let interface_changes = compare_interfaces(old, new, budget)?;
-    let is_interface_changed = !interface_changes.is_empty();
-    for InterfaceChange { text, effect } in interface_changes {
+    for InterfaceChange { text, effect } in compare_interfaces(old, new, budget)? {
         match effect {
             // An old caller's message can be in another shard, or wait for a promise.
             Effect::ReinterpretsMessages => verdict.problems.push(
                 text + ", which would change the meaning of calls that are already sent: give \
                         the parameter or the method a new name",
             ),
-            Effect::UnknownDefault if !check.allows_broken_callers => {
+            Effect::UnknownDefault if !check.are_defaults_confirmed => {
                 verdict.problems.push(format!("{text}: {UNKNOWN_DEFAULT_HINT}"));
             }
             _ if effect.is_breaking() && !check.allows_broken_callers => {
@@ -94,16 +90,22 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, RecordLayouts)> {
     }
     if old.is_of_old_sdk() || !old.has_declared_layouts() {
         verdict.warnings.push("irreversible: no upgrade to the previous module is accepted".into());
-    } else if verdict.problems.is_empty() {
-        for owner in changed_owners {
-            verdict.warn_of_irreversible_records(owner, check)?;
+    } else if verdict.problems.is_empty() && old.hash != new.hash {
+        // A rollback has a budget of its own, and exceeding it refuses only the rollback.
+        let reverse_budget = &Budget::default();
+        if verdict.warn_of_rollback(check, reverse_budget).is_err() {
+            verdict.warnings.push("irreversible: a rollback's check takes too many steps".into());
         }
-        if is_interface_changed {
-            verdict.warn_of_added_interface(check)?;
-        }
+        _ = budget.add_steps(reverse_budget.get_step_count());
     }
     verdict.warnings.sort_by_key(|warning| !warning.starts_with("irreversible"));
     Ok((verdict, layouts))
+}
+
+/// A rebuild of the unchanged source of `old` can add this handler.
+fn is_added_sdk_handler(owner: &SchemaOwner, old: &ModuleDescription) -> bool {
+    matches!(owner, SchemaOwner::Handler(name) if name == DECISION_HANDLER)
+        && old.find_schema(owner).is_none()
 }
 
 /// Whether a record of `owner` that `module` writes can outlive it.
@@ -184,8 +186,8 @@ impl Verdict {
         }
         for difference in differences.unwrap_or_default() {
             let text = format!("{owner}: {}", describe_record_difference(&difference));
-            if matches!(difference.effect, Effect::BreaksCallers | Effect::UnknownDefault)
-                && !check.allows_broken_callers
+            if (difference.effect == Effect::BreaksCallers && !check.allows_broken_callers)
+                || (difference.effect == Effect::UnknownDefault && !check.are_defaults_confirmed)
             {
                 obstacle.get_or_insert(describe_record_difference(&difference));
             }
@@ -204,10 +206,32 @@ impl Verdict {
         Ok(())
     }
 
-    fn warn_of_irreversible_records(&mut self, owner: &SchemaOwner, check: &RecordCheck) -> Result {
-        let RecordCheck { running: old, new, budget, .. } = *check;
+    /// Compares every schema and method in reverse. A change that is no difference in one direction, such as an added
+    /// alias, can be one in the other.
+    fn warn_of_rollback(&mut self, check: &RecordCheck, budget: &Budget) -> Result {
+        for owner in check.new.iter_owners() {
+            if !is_added_sdk_handler(owner, check.running) {
+                self.warn_of_irreversible_records(owner, check, budget)?;
+            }
+        }
+        self.warn_of_added_interface(check, budget)
+    }
+
+    fn warn_of_irreversible_records(
+        &mut self,
+        owner: &SchemaOwner,
+        check: &RecordCheck,
+        budget: &Budget,
+    ) -> Result {
+        let RecordCheck { running: old, new, .. } = *check;
         let differences = compare_records(owner, new, old, budget)?;
-        self.warnings.extend(find_obstacle(owner, new, old, differences.as_deref()).map(|cause| {
+        let mut obstacle = find_obstacle(owner, new, old, differences.as_deref());
+        if check.removes_receiver(owner)? {
+            obstacle.get_or_insert_with(|| {
+                "`self` is added, which is refused if the root's kind has had other objects".into()
+            });
+        }
+        self.warnings.extend(obstacle.map(|cause| {
             format!("irreversible while {owner} has a record that the new module wrote: in a rollback, {cause}")
         }));
         let mut differences =
@@ -223,14 +247,19 @@ impl Verdict {
         Ok(())
     }
 
-    fn warn_of_added_interface(&mut self, check: &RecordCheck) -> Result {
-        let changes = compare_interfaces(check.new, check.running, check.budget)?;
-        let first_break = changes
-            .into_iter()
-            .find(|change| change.effect.is_breaking() || change.effect == Effect::UnknownDefault);
-        self.warnings.extend(first_break.map(|InterfaceChange { text, .. }| {
-            format!("a rollback needs --allow-removed-methods, because {text}")
-        }));
+    fn warn_of_added_interface(&mut self, check: &RecordCheck, budget: &Budget) -> Result {
+        let changes = compare_interfaces(check.new, check.running, budget)?;
+        for (effect, prefix) in [
+            (Effect::ReinterpretsMessages, "irreversible: in a rollback,"),
+            (Effect::BreaksCallers, "a rollback needs --allow-removed-methods, because"),
+            (Effect::UnknownDefault, "a rollback needs --confirm-defaults, because"),
+        ] {
+            let first_change = changes.iter().find(|change| match change.effect {
+                Effect::Breaks(_) => effect == Effect::BreaksCallers,
+                actual => actual == effect,
+            });
+            self.warnings.extend(first_change.map(|change| format!("{prefix} {}", change.text)));
+        }
         Ok(())
     }
 }

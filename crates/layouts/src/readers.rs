@@ -116,7 +116,7 @@ pub fn list_changed_readings(
     }
     if causes.is_empty()
         && has_differing_pair
-        && (check.can_migrate || !check.allows_broken_callers)
+        && (check.can_migrate || !check.are_defaults_confirmed)
     {
         return Ok(vec![format!(
             "they lack a field whose default differs between the value types that share this name, \
@@ -168,8 +168,8 @@ fn compare_readers<'a>(
     [running_type, new_type]: [TypeIndex; 2],
     check: &'a RecordCheck,
 ) -> Result<ReaderComparison<'a>> {
-    let RecordCheck { running, new, can_migrate, budget, .. } = *check;
-    let (modules, are_defaults_confirmed) = ([writer, running, new], check.allows_broken_callers);
+    let RecordCheck { running, new, are_defaults_confirmed, can_migrate, budget, .. } = *check;
+    let modules = [writer, running, new];
     let (pending, visited, causes, handles) = Default::default();
     let mut comparison = ReaderComparison {
         modules,

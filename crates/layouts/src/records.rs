@@ -197,6 +197,7 @@ pub fn create_first_stamps(
         counts: &counts,
         get_sample: &|| &sample,
         allows_broken_callers: false,
+        are_defaults_confirmed: false,
         can_migrate: true,
         has_freed_root_kind: false,
         budget,
@@ -217,6 +218,8 @@ pub struct RecordCheck<'a> {
     /// The first call reads the store.
     pub get_sample: &'a dyn Fn() -> &'a RecordSample,
     pub allows_broken_callers: bool,
+    /// Whether the requester has confirmed the unknown defaults that no migration can replace.
+    pub are_defaults_confirmed: bool,
     /// False if the component is suspended, or a migration has failed under `running`.
     pub can_migrate: bool,
     /// Whether another object of the root's kind has been freed or revoked.
@@ -300,7 +303,7 @@ impl RecordCheck<'_> {
                 match difference.effect {
                     // For another writer, `list_changed_readings` compares the running module's default.
                     Effect::UnknownDefault => {
-                        is_live && *hash == self.running.hash && !self.allows_broken_callers
+                        is_live && *hash == self.running.hash && !self.are_defaults_confirmed
                     }
                     effect => is_live || !effect.is_breaking(),
                 }

@@ -117,6 +117,7 @@ impl Upgrader {
         let options = UpgradeOptions {
             dry_run: key.is_none(),
             allow_removed_methods: plan.allow_removed_methods,
+            confirm_defaults: false,
             expected_incarnation: Some(previous_incarnation),
         };
         let session = operator.get_pool().get_session(component.shard).await?;

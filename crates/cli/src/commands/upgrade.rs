@@ -64,6 +64,9 @@ struct SwitchOptions {
     /// Proceed although the new version removes methods, or changes their parameters or results
     #[arg(long)]
     allow_removed_methods: bool,
+    /// State that the defaults which a refusal has named as not comparable are unchanged
+    #[arg(long)]
+    confirm_defaults: bool,
     /// Refuse unless this is the current incarnation
     #[arg(long, value_name = "INCARNATION")]
     expected_incarnation: Option<Incarnation>,
@@ -125,8 +128,15 @@ fn switch_module(
     source: ModuleSource,
     switch: SwitchOptions,
 ) -> Result<()> {
-    let SwitchOptions { arguments, dry_run, allow_removed_methods, expected_incarnation } = switch;
-    let options = UpgradeOptions { dry_run, allow_removed_methods, expected_incarnation };
+    let SwitchOptions {
+        arguments,
+        dry_run,
+        allow_removed_methods,
+        confirm_defaults,
+        expected_incarnation,
+    } = switch;
+    let options =
+        UpgradeOptions { dry_run, allow_removed_methods, confirm_defaults, expected_incarnation };
     let arguments = input::read_arguments(&arguments)?;
     let ComponentOptions { name, output, connection } = target;
     let remedy = match source {

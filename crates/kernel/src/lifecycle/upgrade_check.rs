@@ -181,6 +181,7 @@ impl Kernel {
             counts: &counts,
             get_sample: &|| &sample,
             allows_broken_callers: options.allow_removed_methods,
+            are_defaults_confirmed: options.confirm_defaults,
             can_migrate,
             has_freed_root_kind,
             budget,

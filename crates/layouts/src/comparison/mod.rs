@@ -20,7 +20,7 @@ use super::{Budget, TooComplex, description::ModuleDescription, members::MemberI
 type Result<T = ()> = std::result::Result<T, TooComplex>;
 
 pub const UNKNOWN_DEFAULT_HINT: &str =
-    "keep the default, and confirm that it is unchanged with --allow-removed-methods";
+    "keep the default, and confirm that it is unchanged with `vatwork upgrade --confirm-defaults`";
 
 /// Who writes a value, who reads it, and what the reader may leave out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -29,6 +29,7 @@ struct Component {
     counts: RecordCounts,
     sample: RecordSample,
     allows_broken_callers: bool,
+    are_defaults_confirmed: bool,
     can_migrate: bool,
 }
 
@@ -45,6 +46,7 @@ impl Component {
             counts,
             sample,
             allows_broken_callers,
+            are_defaults_confirmed: false,
             can_migrate: true,
         }
     }
@@ -93,6 +95,7 @@ impl Component {
             counts: &self.counts,
             get_sample: &|| &self.sample,
             allows_broken_callers: self.allows_broken_callers,
+            are_defaults_confirmed: self.are_defaults_confirmed,
             can_migrate: self.can_migrate,
             has_freed_root_kind: false,
             budget: &Budget::default(),

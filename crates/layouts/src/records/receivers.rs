@@ -68,6 +68,12 @@ impl RecordCheck<'_> {
         .map(String::from))
     }
 
+    /// Whether `owner` takes `self` in the running module, and not in the new one.
+    pub(crate) fn removes_receiver(&self, owner: &SchemaOwner) -> Result<bool> {
+        Ok(self.has_receiver(self.running, owner)? == Some(true)
+            && self.has_receiver(self.new, owner)? == Some(false))
+    }
+
     /// If so, the stamp must keep `writer`, because it decides whether a later module may have a receiver.
     pub(super) fn may_remove_receiver(
         &self,

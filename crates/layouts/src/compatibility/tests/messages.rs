@@ -206,11 +206,14 @@ fn undeclared_default_function_needs_a_migration_or_a_confirmation() {
     }
     let mut component = Component::with_record(declare_state::<Plain>());
     component.upgrade(remove_default_values(declare_state::<Limited>()));
-    component.allows_broken_callers = true;
+    component.are_defaults_confirmed = true;
     component.assert_refused(declare_state::<Limited>(), "vatwork migrate");
     component.rewrite_records();
     component.upgrade(declare_state::<Limited>());
 
+    let mut suspended = Component::with_record(declare_state::<Plain>());
+    suspended.upgrade(remove_default_values(declare_state::<Limited>()));
+    suspended.can_migrate = false;
     let mut with_older_watcher = create_watching_component(declare_handler!(Plain));
     let (method, handler) = (declare_method!(Limited), declare_handler!(Limited));
     with_older_watcher.upgrade(remove_default_values(handler.clone()));
@@ -218,11 +221,13 @@ fn undeclared_default_function_needs_a_migration_or_a_confirmation() {
         (Component::new(remove_default_values(method.clone())), method),
         (create_watching_component(remove_default_values(handler.clone())), handler.clone()),
         (with_older_watcher, handler),
+        (suspended, declare_state::<Limited>()),
     ] {
-        component.assert_refused(rebuilt.clone(), "confirm that it is unchanged");
         component.allows_broken_callers = true;
+        component.assert_refused(rebuilt.clone(), "confirm that it is unchanged");
+        (component.allows_broken_callers, component.are_defaults_confirmed) = (false, true);
         component.upgrade(rebuilt.clone());
-        component.allows_broken_callers = false;
+        component.are_defaults_confirmed = false;
         component.upgrade(Manifest { version: "rebuilt".into(), ..rebuilt });
     }
     let standard = declare_method!(DefaultedHold);
@@ -246,4 +251,24 @@ fn promised_field_cannot_move_to_another_struct_under_a_new_name() {
     for manifest in [declare_handler!((Plain, Plain)), declare_handler!((WithHold, WithFee))] {
         create_watching_component(declare_handler!(Before)).upgrade(manifest);
     }
+}
+
+#[test]
+fn change_that_only_a_rollback_refuses_is_irreversible() {
+    define_module!(describe_bound { #[timer] fn charge_fee(&self) {} });
+    define_module!(describe_static { #[timer] fn charge_fee() {} });
+    let expected = r#"loses its alias "paid""#;
+    for (old, new, expected) in [
+        (declare_handler!(UnaliasedFill), declare_handler!(Fill), expected),
+        (declare_state::<Promise<UnaliasedFill>>(), declare_state::<Promise<Fill>>(), expected),
+        (declare_method!(Promise<UnaliasedFill>), declare_method!(Promise<Fill>), expected),
+        (describe_bound(), describe_static(), "`self` is added"),
+    ] {
+        let mut warnings = Component::new(old).upgrade(new).warnings;
+        warnings.retain(|warning| warning.starts_with("irreversible"));
+        assert_mentioned(&warnings, expected);
+    }
+    let verdict = Component::new(declare_method!(UnaliasedFill)).upgrade(declare_method!(Fill));
+    assert_eq!(verdict.warnings.len(), 1);
+    assert_mentioned(&verdict.warnings, "a rollback needs --allow-removed-methods");
 }

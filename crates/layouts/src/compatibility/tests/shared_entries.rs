@@ -45,7 +45,7 @@ fn create_component(running: Manifest) -> Component {
 fn default_of_each_type_is_compared() {
     let mut component = create_component(declare_ledger::<Low, Low>());
     component.upgrade(declare_ledger::<Low, OtherLow>());
-    (component.can_migrate, component.allows_broken_callers) = (false, true);
+    (component.can_migrate, component.are_defaults_confirmed) = (false, true);
     component.assert_refused(declare_ledger::<Low, High>(), "keep the default");
 
     let mut component = create_component(declare_ledger::<Low, High>());
@@ -57,7 +57,7 @@ fn each_collection_must_keep_its_default_whatever_the_flags() {
     let mut component = create_component(declare_ledger::<Low, High>());
     component.upgrade(Manifest { version: "rebuilt".into(), ..declare_ledger::<Low, High>() });
     component.assert_refused(declare_ledger::<High, Low>(), "vatwork migrate");
-    (component.can_migrate, component.allows_broken_callers) = (false, true);
+    (component.can_migrate, component.are_defaults_confirmed) = (false, true);
     component.assert_refused(declare_ledger::<High, Low>(), "keep the default");
     component.upgrade(declare_ledger::<OtherLow, High>());
 }
@@ -68,7 +68,7 @@ fn nested_collection_must_keep_its_default() {
         Component::with_record(declare_ledger::<Queue<Unlimited>, Queue<Unlimited>>());
     component.add_record(&SchemaOwner::Entry("Balance".into()));
     component.upgrade(declare_ledger::<Queue<Low>, Queue<High>>());
-    (component.can_migrate, component.allows_broken_callers) = (false, true);
+    (component.can_migrate, component.are_defaults_confirmed) = (false, true);
     component.assert_refused(declare_ledger::<Queue<High>, Queue<Low>>(), "keep the default");
     component.upgrade(declare_ledger::<Queue<OtherLow>, Queue<High>>());
 }

@@ -72,7 +72,11 @@ fn default_above_the_declared_size_is_compared() {
     assert_contains(&ledger.upgrade(&changed).unwrap_err(), "default may differ");
     let admin = ledger.cluster.get_admin(ledger.root);
     ledger.cluster.call(admin.suspend()).unwrap();
-    let options = UpgradeOptions { allow_removed_methods: true, ..Default::default() };
+    let options = UpgradeOptions {
+        allow_removed_methods: true,
+        confirm_defaults: true,
+        ..Default::default()
+    };
     assert_contains(&ledger.upgrade_with(&changed, options).unwrap_err(), "keep the default");
 }
 
