@@ -17,8 +17,7 @@ A halt for failed upgrades is exempt. Those components are unchanged, so a repet
 | Compare whole selectors | `--label` after `--tag` selects the same components. |
 | Refuse only if `upgraded_count > 0` | A canary can trap before its upgrade is recorded. |
 
-**What remains.** An abort or an interruption before any halt refuses nothing, and the next start does not observe the first one's canaries. It completed while one of them trapped 68 times:
-`releases/restarted_release_ignores_canaries` is an expected failure.
+An abort or an interruption before any halt refuses nothing: the next start [adopts the canaries](restarted-release-ignores-canaries.md).
 
 **Test.** `release_is_refused_until_the_halt_of_its_canaries_is_rolled_back` fails without the fix. `release_can_be_repeated_after_failed_upgrades_or_an_accepted_halt` covers the exemptions.
 

@@ -13,7 +13,7 @@ pause, multiplied by the number of methods. A token bucket for the shard was rej
 The kernel answers `NotSampled` while it cannot sample. At the first such poll, or silence, the driver repeats the dry run, which compiles the module in a new host. A second in a row fails the run.
 Refusing a second run instead would also refuse one that starts within 10 s of the first one's end.
 
-A delivery that takes the old version more than one slice is still not sampled, and neither is a component whose live records the new module can no longer read. Neither is reported: `releases/shadow_skips_deliveries` is an expected failure.
+Deliveries that cannot be compared were [a separate bug](shadow-skips-deliveries.md).
 
 **Test.** The four new `shadow_run_*` tests of the kernel. Seen to fail against the crate without the fix. `releases/second_shadow_ends_first` and `assumptions/shadow_stops_after_move` run the driver, and fail on 0.4.
 

@@ -1,9 +1,4 @@
-# test: fail
-# test: fail --timer
-# known issue: Lost data and wrong answers
-# trigger: During `--shadow`, a delivery takes over 10⁶ fuel, or a component stores a value that the new module cannot read
-# effect: That delivery or component is [skipped without a report](journal/bugs/shadow-reports-same.md), so a version that traps passes.
-# avoid: Check that the table lists every method, and let canaries soak.
+# test: pass
 """`--shadow` must not pass a version whose deliveries it has left out.
 
 The new version's `compute_statement` traps, and the old one's takes several slices of fuel. With `--timer` it takes one

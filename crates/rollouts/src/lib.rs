@@ -6,6 +6,7 @@
 mod canaries;
 mod comparison;
 mod driver;
+mod earlier_canaries;
 mod preview;
 mod search;
 mod shadow;

@@ -20,6 +20,7 @@ use vatwork_types::{
 };
 
 use crate::{
+    earlier_canaries::list_earlier_canaries,
     shards::Shards,
     tag_history::TagHistory,
     upgrade::{find_upgrade, get_new_incarnation, is_upgraded_by},
@@ -91,6 +92,9 @@ impl Search<'_> {
             self.add_release_targets(summaries, module, &known, &mut result).await;
             known.extend(result.targets.iter().map(|status| status.target.component));
             self.add_stranded_components(module, &map.module_tags, &known, &mut result).await?;
+            if !self.is_dry_run {
+                self.add_earlier_canaries(module, &map.module_tags, &known, &mut result).await?;
+            }
         }
         if let Some(source) = plan.rollback_of {
             let source = self.shards.operator.get_rollout(source).await?;
@@ -170,6 +174,35 @@ impl Search<'_> {
             let outcome = is_newer.then_some(TargetOutcome::Skipped { cause });
             result.targets.push(TargetStatus { target: create_target(summary, module), outcome });
         }
+    }
+
+    /// Adds, as upgraded, the selected components that an unfinished release has given `module`. No release has
+    /// accepted their behaviour, so this one observes them like its own canaries.
+    async fn add_earlier_canaries(
+        &self,
+        module: ModuleHash,
+        tags: &BTreeMap<String, ModuleHash>,
+        known: &HashSet<ComponentId>,
+        result: &mut SearchResult,
+    ) -> Result<()> {
+        let mut canaries = list_earlier_canaries(&self.shards.operator, self.rollout).await?;
+        canaries.retain(|component, _| !known.contains(component));
+        if canaries.is_empty() {
+            return Ok(());
+        }
+        let filter =
+            ComponentFilter { module_prefix: module.to_string(), ..self.rollout.plan.to_filter() };
+        for summary in self.search_shards(&filter, tags, result).await {
+            if let Some(&target) = canaries.get(&summary.component)
+                && target.is_new_version(summary.incarnation, summary.module)
+            {
+                result
+                    .targets
+                    .push(TargetStatus { target, outcome: Some(TargetOutcome::Upgraded) });
+                result.has_match = true;
+            }
+        }
+        Ok(())
     }
 
     /// A release that selects its tag's module misses the components that the tag's rollouts have left on another one.

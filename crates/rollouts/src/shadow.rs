@@ -11,7 +11,7 @@ use vatwork_client::get_unix_time_us;
 use vatwork_types::{
     ComponentId,
     inspect::{Query, Report},
-    rollout::{ShadowFinding, ShadowOutcome, Target},
+    rollout::{ShadowFinding, Target},
 };
 
 use crate::{shards::Shards, upgrade::Upgrader};
@@ -52,7 +52,7 @@ pub async fn shadow_targets(
             let unsampled = ShadowFinding::from_unsampled_component(component);
             let mut findings =
                 answers.remove(&component).map_or(vec![unsampled], Option::unwrap_or_default);
-            let is_miss = |finding: &ShadowFinding| finding.outcome == ShadowOutcome::NotSampled;
+            let is_miss = ShadowFinding::is_interruption;
             let miss_count = miss_counts.entry(component).or_default();
             *miss_count = if findings.iter().any(is_miss) { *miss_count + 1 } else { 0 };
             // A move or a failover causes one miss.

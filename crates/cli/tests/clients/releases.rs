@@ -321,8 +321,11 @@ fn rollback_of_a_tag_restores_what_the_tags_other_rollouts_have_given_its_module
     let cluster = start_cluster(1, "test_account_v1", 3);
     cluster.run("tag set account test_account_v1.wasm");
     let start = "rollout start test_account_v2.wasm --tag account --soak 0s";
-    cluster.run(&format!("{start} --manual-promotion"));
+    let status = cluster.run_json(&format!("{start} --manual-promotion"));
     cluster.run("rollout abort 1");
+    // The next release adopts no canary that another request has restarted.
+    let canary = status["targets"][0]["target"]["component"].as_str().unwrap();
+    cluster.run(&format!("upgrade {canary} test_account_v2.wasm --restart"));
     assert_contains(&cluster.run(start), "2 of 2");
     cluster.run("rollout start test_account_v3.wasm --tag account --soak 0s --allow-irreversible");
     cluster.run("rollout rollback 3");

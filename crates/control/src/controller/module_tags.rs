@@ -14,7 +14,10 @@ impl Controller {
         module: Option<ModuleHash>,
     ) -> Result<(), RequestError> {
         match module {
-            Some(module) => self.check_module_tag(tag).and(self.check_module_exists(module))?,
+            Some(module) => {
+                self.check_module_tag(tag).and(self.check_module_exists(module))?;
+                self.check_pending_tag_moves(tag, module)?;
+            }
             None => check_tag_name(tag)?,
         }
         self.store_module_tag(context, tag, module);

@@ -580,3 +580,30 @@ fn rollout_is_not_resumed_beside_or_after_a_later_release_of_its_tag() {
     complete_rollout(&mut fixture, "later", create_tag_release("newer"));
     assert!(fixture.send_command(revision, FORCE).unwrap_err().contains("rollout=2 has moved"));
 }
+
+#[test]
+fn tag_is_not_set_while_a_release_would_overwrite_it() {
+    let set_tag = |fixture: &mut Fixture, tag: &str, wasm: &'static str| {
+        fixture.execute_request(ControlRequest::PutModule { wasm: wasm.into() });
+        let module = Some(hash_module(wasm.as_bytes()));
+        let response =
+            fixture.execute_request(ControlRequest::SetModuleTag { tag: tag.into(), module });
+        format!("{response:?}")
+    };
+    let mut fixture = start_rollout(create_tag_release("new"));
+    assert!(set_tag(&mut fixture, "stable", "fix").contains("rollout=1 is running"));
+    for (tag, wasm) in [("other", "fix"), ("stable", "old")] {
+        assert_eq!(set_tag(&mut fixture, tag, wasm), "Done");
+    }
+    fixture.send_step(DriverStep::Halt { reason: "traps".into() }).unwrap();
+    assert!(set_tag(&mut fixture, "stable", "fix").contains("rollout=1 is halted"));
+    fixture.send_command(0, RolloutCommand::Abort).unwrap();
+    assert_eq!(set_tag(&mut fixture, "stable", "fix"), "Done");
+
+    // A later release has made the halted one impossible to resume.
+    let mut fixture = start_rollout(create_tag_release("new"));
+    fixture.send_step(DriverStep::Halt { reason: "traps".into() }).unwrap();
+    fixture.execute_request(ControlRequest::PutModule { wasm: "newer".into() });
+    complete_rollout(&mut fixture, "later", create_tag_release("newer"));
+    assert_eq!(set_tag(&mut fixture, "stable", "fix"), "Done");
+}

@@ -111,13 +111,15 @@ impl Kernel {
         }
         let initial_cost_ns = self.store.get_cost_ns();
         let finding = self.compare_modules_on_event(component, lane, (module, version), hash);
+        let finding = finding.unwrap_or_else(|| ShadowFinding {
+            method: entry.format_name(&version.manifest),
+            ..ShadowFinding::from_unsampled_component(self.get_component_id(component))
+        });
         let shadows = &mut self.executions.shadows;
         let factor = PAUSE_FACTOR * shadows.next_sample_times.len() as u64;
         let pause = Duration::from_nanos((self.store.get_cost_ns() - initial_cost_ns) * factor);
         shadows.next_sample_times.insert((hash, entry), now + pause);
-        if let (Some(finding), Some(Shadow { findings, .. })) =
-            (finding, shadows.components.get_mut(&component))
-        {
+        if let Some(Shadow { findings, .. }) = shadows.components.get_mut(&component) {
             finding.add_to(findings, MAX_FINDING_COUNT);
         }
     }
@@ -148,7 +150,7 @@ impl Kernel {
         EntryIndex::find_method(manifest, kind, &self.store.peek_message(component, lane).method)
     }
 
-    /// `None` if the modules cannot be compared.
+    /// `None` if the modules cannot be compared: the old one needs over one slice, or the new one cannot read a live record.
     fn compare_modules_on_event(
         &mut self,
         component: HolderId,

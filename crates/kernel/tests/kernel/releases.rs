@@ -239,6 +239,29 @@ fn shadow_run_samples_a_method_that_follows_an_expensive_sample() {
 }
 
 #[test]
+fn shadow_run_reports_the_deliveries_that_it_cannot_compare() {
+    let mut client = Client::new(2);
+    let old_module = register_changed_module(&mut client);
+    let component: Spawned = from_value(&client.try_spawn(2, old_module, ()).unwrap());
+    let mut manifest = create_service_manifest(1);
+    manifest.handlers.retain(|handler| handler.name != "fired");
+    let module = client.engine.register_module(manifest, run_service);
+    let options = UpgradeOptions { dry_run: true, ..UpgradeOptions::default() };
+    let dry_run = UpgradeArguments { options, ..create_upgrade(module, ()) };
+    client.call_method::<UpgradeReport>(component.admin, UPGRADE, dry_run);
+    list_findings(&mut client, component.root, module);
+
+    // The old `log` takes several slices, and the new module lacks the timer's handler.
+    client.try_call(component.root, "log", 3).unwrap();
+    client.try_call(component.root, "set_timers", [60_000_000]).unwrap();
+    client.try_call(component.root, "add", 3).unwrap();
+    let findings = list_findings(&mut client, component.root, module);
+    let skips = findings.iter().filter(|finding| finding.outcome == ShadowOutcome::NotSampled);
+    let methods = skips.map(|finding| finding.method.split_once('.').unwrap().1);
+    assert_eq!(Vec::from_iter(methods), ["add", "log"]);
+}
+
+#[test]
 fn shadow_run_learns_that_it_is_replaced_or_that_its_module_is_missing() {
     let mut client = Client::new(2);
     let (component, module) = (client.spawn_service(2), client.service_module);

@@ -6,7 +6,7 @@ use crate::{ComponentId, TraceId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShadowFinding {
-    /// `Kind.method`, or a handler's name. Empty for `NotSampled`.
+    /// `Kind.method`, or a handler's name. Empty for an [interruption](Self::is_interruption).
     pub method: String,
     pub outcome: ShadowOutcome,
     pub count: u64,
@@ -32,6 +32,11 @@ impl ShadowFinding {
         }
     }
 
+    /// Whether no event of `component` was sampled for a part of the run.
+    pub fn is_interruption(&self) -> bool {
+        self.outcome == ShadowOutcome::NotSampled && self.method.is_empty()
+    }
+
     pub fn is_same_kind(&self, other: &Self) -> bool {
         self.get_sort_key() == other.get_sort_key()
     }
@@ -43,6 +48,7 @@ impl ShadowFinding {
     pub fn get_description(&self) -> &'static str {
         match self.has_uncompared_state {
             true => "same, but stores a changed type, which is not compared",
+            false if self.is_interruption() => "was not sampled throughout",
             false => self.outcome.get_description(),
         }
     }
@@ -74,7 +80,7 @@ pub enum ShadowOutcome {
     OtherState,
     /// It needs over eight slices of fuel, and the old version at most one.
     TooSlow,
-    /// The component's events were not sampled for a part of the run.
+    /// The sampling was interrupted, the old version needs over one slice, or the new one cannot read a live record.
     NotSampled,
     Same,
 }
@@ -94,7 +100,7 @@ impl ShadowOutcome {
             Self::OtherMessages => "sends or awaits other messages",
             Self::OtherState => "stores other values",
             Self::TooSlow => "takes over 8 times as long",
-            Self::NotSampled => "was not sampled throughout",
+            Self::NotSampled => "could not be compared",
             Self::Same => "same",
         }
     }

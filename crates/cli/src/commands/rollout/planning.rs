@@ -5,7 +5,9 @@ use std::{path::PathBuf, pin::pin, time::Duration};
 use anyhow::{Result, bail, ensure};
 use tokio::time::timeout;
 use vatwork_client::Operator;
-use vatwork_types::rollout::{MAX_BATCH_SIZE, RolloutPlan, RolloutPreview, ShadowOutcome, Stage};
+use vatwork_types::rollout::{
+    MAX_BATCH_SIZE, RolloutPlan, RolloutPreview, ShadowFinding, ShadowOutcome, Stage,
+};
 
 use super::{CommonOptions, RolloutOptions, report, watch::watch_rollout};
 use crate::input;
@@ -212,12 +214,20 @@ async fn run_preview(
         difference_count == 0,
         "the new version differs in sample_count={difference_count} deliveries"
     );
-    let mut findings = shadow_findings.iter();
-    if let Some(finding) = findings.find(|finding| finding.outcome == ShadowOutcome::NotSampled) {
+    if let Some(finding) = shadow_findings.iter().find(|finding| finding.is_interruption()) {
         bail!(
             "component_count={} were not sampled throughout, because another --shadow replaced this \
              one or their shard was unavailable; repeat the command",
             finding.count
+        );
+    }
+    for ShadowFinding { method, component, .. } in shadow_findings {
+        ensure!(
+            (shadow_findings.iter())
+                .any(|other| other.method == *method && other.outcome == ShadowOutcome::Same),
+            "no delivery of method={method} could be compared: in component={component} it takes over \
+             1,000,000 fuel, or the upgrade would now be refused. Repeat --dry-run; if that passes, let \
+             canaries soak, with --manual-promotion"
         );
     }
     ensure!(

@@ -108,18 +108,40 @@ impl Controller {
         Err(RequestError::Conflict { message })
     }
 
+    /// Refuses to give `tag` a `module` that an unfinished release would overwrite.
+    pub(crate) fn check_pending_tag_moves(
+        &self,
+        tag: &str,
+        module: ModuleHash,
+    ) -> Result<(), RequestError> {
+        if self.map.module_tags.get(tag) == Some(&module) {
+            return Ok(());
+        }
+        // `check_resumption` refuses those that precede a later move.
+        let rollouts = self.iter_recent_rollouts().take_while(|other| !has_moved_tag(other, tag));
+        for Rollout { id, plan, state, tag_move, .. } in rollouts {
+            if plan.tag.as_deref() == Some(tag)
+                && plan.module.is_some_and(|released| released != module)
+                && tag_move.is_none()
+                && !matches!(state, RolloutState::Completed | RolloutState::Aborted)
+            {
+                let message = format!(
+                    "rollout={id} is {} and would overwrite tag={tag:?}; end it first with `vatwork rollout \
+                     abort {id}` or `vatwork rollout rollback {id}`",
+                    state.get_name()
+                );
+                return Err(RequestError::Conflict { message });
+            }
+        }
+        Ok(())
+    }
+
     /// A later release that has moved the tag of `rollout`, and is not rolled back. Only that one may change the tag.
     fn find_later_tag_move(&self, rollout: &Rollout) -> Option<RolloutId> {
         let tag = rollout.plan.tag.as_ref()?;
         let mut later_rollouts =
             self.iter_recent_rollouts().take_while(|other| other.id > rollout.id);
-        let later = later_rollouts.find(|Rollout { plan, tag_move, rollback, .. }| {
-            plan.tag.as_ref() == Some(tag)
-                && !plan.is_rollback()
-                && tag_move.is_some_and(|tag_move| tag_move.module != tag_move.previous_module)
-                && rollback.is_none()
-        });
-        later.map(|later| later.id)
+        later_rollouts.find(|later| has_moved_tag(later, tag)).map(|later| later.id)
     }
 
     /// A second rollout of the same change would double the size of each stage.
@@ -325,6 +347,14 @@ impl Controller {
             message: format!("tag={tag:.64?} does not exist; create it with `vatwork tag set`"),
         })
     }
+}
+
+/// Whether `rollout` is a release that has changed `tag`, and is not rolled back.
+fn has_moved_tag(Rollout { plan, tag_move, rollback, .. }: &Rollout, tag: &str) -> bool {
+    plan.tag.as_deref() == Some(tag)
+        && !plan.is_rollback()
+        && tag_move.is_some_and(|tag_move| tag_move.module != tag_move.previous_module)
+        && rollback.is_none()
 }
 
 /// The reason for a halt that observing the canaries has caused, and that no `Resume` has accepted. A halt for
