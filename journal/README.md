@@ -455,7 +455,9 @@ open bugs.
 - [Python refused or changed dataclasses that release 0.2 sent](bugs/python-mapping-dataclass.md)
 - [`call_with_key(None, ...)` made a call without a key](bugs/python-missing-key.md)
 - [Python encoded nested sets in exponential time](bugs/python-nested-sets.md)
+- [Python's `Operator` raised an error that means no effect, and took effect](bugs/python-operator-error-reads-as-no-effect.md)
 - [The `pending` of a Python timeout gave `None`](bugs/python-pending-operations.md)
+- [Python's `SessionPool` failed for good once a session had ended](bugs/python-pool-keeps-ended-session.md)
 - [A crashed Python process's results stay in its keyed session](bugs/python-predecessor-results.md)
 - [A Python read from `end` skipped events when its node failed](bugs/python-read-from-end-skips-events.md)
 - [Reopening a Python session discarded pending results](bugs/python-reopen-discards-pending-result.md)
@@ -492,8 +494,10 @@ open bugs.
 - [A retry loop on a relayed upgrade rejection never ended](bugs/relayed-upgrade-rejection.md)
 - [A manual session's release was ignored before the discard](bugs/release-before-discard.md)
 - [A release overtook a keyed call](bugs/release-overtakes-keyed-call.md)
+- [A release overwrote a later `tag set`](bugs/release-overwrites-tag-set.md)
 - [A release token chooses the code of other labels](bugs/release-token-shares-tag.md)
 - [A call runs after the refusal of a released target](bugs/released-target-leaves-gap.md)
+- [A flag for removed methods also changed a stored limit](bugs/removed-methods-flag-confirms-defaults.md)
 - [A saved call was refused because its node had been removed](bugs/removed-node-refuses-saved-call.md)
 - [A rename inside a defaulted struct changed an idle record](bugs/renamed-field-in-default.md)
 - [A reopened session expired while its client was connected](bugs/reopened-session-timeout.md)
@@ -523,6 +527,7 @@ open bugs.
 - [A late resend ran again after its key had expired](bugs/resend-after-key-expiry.md)
 - [Reservations for outcomes deadlocked a client](bugs/reservation-deadlock.md)
 - [A restart made a fenced history serve again](bugs/restart-reverses-fence.md)
+- [A restarted release completed while the first attempt's canary trapped](bugs/restarted-release-ignores-canaries.md)
 - [Spawns landed in a dedicated shard during a restore](bugs/restore-dedicated-shards.md)
 - [A restore extends the timers of an idle shard](bugs/restore-extends-idle-timer.md)
 - [A restore turned automatic placement on, and ended every drain](bugs/restore-resets-placement.md)
@@ -549,6 +554,7 @@ open bugs.
 - [A rollout cannot select an old module by its file](bugs/rollout-from-old-module.md)
 - [A rollout's key ignored `from` and the client](bugs/rollout-key-ignores-selector.md)
 - [A rollout outlived its token](bugs/rollout-outlives-token.md)
+- [A release passed the check for reversibility, and its rollback was refused](bugs/rollout-passes-irreversible-change.md)
 - [A rollout passed a version whose calls were all rejected](bugs/rollout-passes-rejected-calls.md)
 - [Reading a rollout during a restore aborted nodes](bugs/rollout-read-aborts-restoring-nodes.md)
 - [`rollout rollback` undid too little, or too much](bugs/rollout-rollback.md)
@@ -570,6 +576,7 @@ open bugs.
 - [At the session limit, a stored key reads as having no effect](bugs/session-limit-refuses-stored-key.md)
 - [Half a trade in the settlement example](bugs/settlement-traps.md)
 - [`--shadow` reported `same` for versions that paid other amounts](bugs/shadow-reports-same.md)
+- [`--shadow` passed a version whose deliveries it had left out](bugs/shadow-skips-deliveries.md)
 - [An upgrade changed the default of the second type that shares an entry name](bugs/shared-entry-defaults.md)
 - [A map's entry vanished if another map's key had its variant](bugs/shared-key-variants.md)
 - [One client's HTTP sends held every HTTP caller of a component](bugs/shared-lane-credit.md)
@@ -599,11 +606,13 @@ open bugs.
 - [The storage quota made an escrow skip its commit](bugs/storage-quota-skips-message.md)
 - [An invalid command used up its idempotency key](bugs/stored-invalid-refusal.md)
 - [A stored result counted twice](bugs/stored-result-quota.md)
+- [Any component could use up a shard's stream names, and can still forge events](bugs/stream-needs-no-reference.md)
 - [A stream's reader took its cached map for complete](bugs/stream-reader-overlooks-new-shard.md)
 - [A safe change to a strict promised struct was refused](bugs/strict-promised-arguments.md)
 - [A suspended component refused its fix](bugs/suspended-default-blocks-upgrade.md)
 - [Two positional fields of one type can be swapped unseen](bugs/swapped-positional-fields.md)
 - [A release by tag missed components that earlier rollouts had left](bugs/tag-release-misses-components.md)
+- [A tagged enum accepted a number for a variant, and text for bytes](bugs/tagged-argument-accepts-wrong-type.md)
 - [An upgrade changed the error that a tail call passes on](bugs/tail-call-errors.md)
 - [A tail call of release 0.3 reads as having had no effect](bugs/tail-call-of-release-0-3.md)
 - [A takeover hid the fence from a waiting process](bugs/takeover-hides-fence.md)
@@ -626,6 +635,7 @@ open bugs.
 - [An unavailable shard stalls a Python client's other sessions](bugs/unavailable-shard-stalls-python.md)
 - [A call that never ran got a result and an event after a replacement](bugs/uncommitted-result-answers-key.md)
 - [A default that could not be computed counted as unchanged](bugs/uncompared-defaults.md)
+- [Changes of meaning that no module declares](bugs/undeclared-meanings.md)
 - [Two kinds of copy passed for the original directory](bugs/undetected-copies.md)
 - [Nodes that knew no current address never rejoined](bugs/unknown-peer-addresses.md)
 - [An interrupted `replace-shards` listed no lost components](bugs/unlisted-lost-components.md)

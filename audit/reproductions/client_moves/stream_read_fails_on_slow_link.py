@@ -1,8 +1,8 @@
 # test: fail
 # known issue: Hangs and crashes
-# trigger: A session of Python's `SessionPool` ends, or `stream read` has a backlog on a link of 5 Mbit/s
-# effect: The pool fails for good. The read makes no progress.
-# avoid: Create a new pool. Read with `--follow`.
+# trigger: `stream read` has a backlog on a link of 5 Mbit/s
+# effect: It makes no progress.
+# avoid: Read with `--follow`.
 """The command line reads a stream, and lists only unavailable shards as unavailable.
 
 A proxy limits a healthy node's client link to 5 Mbit/s, and the stream has 3 MB of events. HTTP reads them over that

@@ -30,6 +30,20 @@ def test_followed_root_keeps_its_order_and_changes_to_the_host(cluster, client):
     assert (client.find_shard(name), client.get_generation(name)) == (1, generation)
 
 
+def test_pool_replaces_an_ended_session_only_for_new_roots(cluster, client):
+    name = cluster.deploy_component("counter_v1")
+    with SessionPool(client) as pool:
+        old_ids = {session["session"] for session in cluster.run_command("session", "list")}
+        counter = pool.follow_name(name)
+        assert counter.call("increment", amount=1) == 1
+        for session in cluster.run_command("session", "list"):
+            if session["session"] not in old_ids:
+                cluster.run_command("session", "close", session["session"])
+        assert pool.follow_name(name).call("increment", amount=1) == 2
+        with pytest.raises(errors.UnknownSessionError):
+            counter.call("increment", amount=1)
+
+
 def test_operator_moves_a_component(cluster, client):
     name, operator = cluster.deploy_component("counter_v1"), Operator(cluster.config_path)
     for shard, max_pause_s, message in ((99, 60, "does not exist"), (2, 0, "would pause")):

@@ -1,6 +1,7 @@
 """Operators' requests."""
 
 import dataclasses
+import http.client
 
 import pytest
 
@@ -41,3 +42,25 @@ def test_token_has_only_its_grant_and_an_unreachable_endpoint_is_passed_over(clu
     operator.revoke_token(token["id"])
     with pytest.raises(errors.UnauthenticatedError):
         viewer.list_tokens()
+
+
+def test_command_without_an_answer_is_not_reported_as_unreachable(cluster, monkeypatch):
+    operator, receive_response = (
+        Operator(cluster.config_path),
+        http.client.HTTPConnection.getresponse,
+    )
+
+    def lose_response(connection):
+        receive_response(connection).close()
+        raise ConnectionResetError
+
+    with monkeypatch.context() as patch:
+        patch.setattr(http.client.HTTPConnection, "getresponse", lose_response)
+        with pytest.raises(errors.NoAnswerError) as command:
+            operator.create_token("unanswered", "viewer")
+        with pytest.raises(errors.UnreachableError) as read:
+            operator.list_tokens()
+    assert command.value.is_outcome_unknown
+    assert not isinstance(command.value, errors.UnreachableError)
+    assert not read.value.is_outcome_unknown
+    assert [token["label"] for token in operator.list_tokens()].count("unanswered") == 1

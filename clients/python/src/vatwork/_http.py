@@ -50,9 +50,8 @@ class HttpApi:
         for index, endpoint in enumerate(endpoints):
             try:
                 result = self._request_from(endpoint, method, path, body, deadline)
-            except errors.UnreachableError as error:
-                is_last = index + 1 == len(endpoints) or time.monotonic() >= deadline
-                if is_last or (error.is_outcome_unknown and method != "GET"):
+            except errors.UnreachableError:
+                if index + 1 == len(endpoints) or time.monotonic() >= deadline:
                     raise
             else:
                 self._endpoints = endpoints[index:] + endpoints[:index]
@@ -62,7 +61,7 @@ class HttpApi:
     def _request_from(
         self, endpoint: str, method: str, path: str, body: bytes | None, deadline: float
     ) -> Any:
-        is_sent = False
+        is_sent, is_command = False, method != "GET"
         try:
             address = urlsplit(f"//{endpoint}")
             connection = http.client.HTTPConnection(address.hostname or "", address.port)
@@ -79,18 +78,19 @@ class HttpApi:
                 response = connection.getresponse()
                 document = json.loads(response.read())
         except (OSError, ValueError, http.client.HTTPException) as cause:
-            error = errors.UnreachableError(f"no answer from endpoint={endpoint}: {cause}")
-            error.is_outcome_unknown = is_sent
-            raise error from None
+            error_type = errors.NoAnswerError if is_sent and is_command else errors.UnreachableError
+            raise error_type(f"no answer from endpoint={endpoint}: {cause}") from None
         if response.status >= http.HTTPStatus.BAD_REQUEST:
-            raise convert_error(document["error"])
+            raise convert_error(document["error"], is_command=is_command)
         return document
 
 
-def convert_error(description: dict[str, Any]) -> errors.VatworkError:
+def convert_error(description: dict[str, Any], *, is_command: bool) -> errors.VatworkError:
     if description["kind"] == "overloaded":
         overload = errors.Overload(description["overload_cause"])
         return errors.OverloadedError(description["retry_after_ms"] / 1000, overload)
-    error = ERROR_TYPES.get(description["kind"], errors.UnreachableError)(description["message"])
-    error.is_outcome_unknown = description["outcome_unknown"]
+    is_outcome_unknown = is_command and description["outcome_unknown"]
+    default_type = errors.NoAnswerError if is_outcome_unknown else errors.UnreachableError
+    error = ERROR_TYPES.get(description["kind"], default_type)(description["message"])
+    error.is_outcome_unknown = is_outcome_unknown
     return error

@@ -26,7 +26,13 @@ class ConfigError(VatworkError):
 
 
 class UnreachableError(VatworkError):
-    """No endpoint answered while connecting. A connected client keeps retrying instead."""
+    """No endpoint answered a connection attempt or a read. Nothing has taken effect."""
+
+
+class NoAnswerError(VatworkError):
+    """An `Operator` sent a command and got no definite answer. It may have taken effect."""
+
+    is_outcome_unknown = True
 
 
 class UnauthenticatedError(VatworkError):

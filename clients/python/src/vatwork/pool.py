@@ -12,8 +12,9 @@ from collections.abc import Mapping
 from typing import Any, Self
 
 from vatwork.client import Client
-from vatwork.errors import VatworkError
+from vatwork.errors import UnknownSessionError, VatworkError
 from vatwork.pending import Pending
+from vatwork.reference import Reference
 from vatwork.session import Session
 
 MAX_HOLD_TIME_S = 0.5
@@ -29,6 +30,9 @@ class SessionPool:
         self._client = client
         self._sheds_load = sheds_load
         self._sessions: dict[int, Session] = {}
+        # They have ended, but closing the pool must still report their unsaved calls.
+        self._ended_sessions: list[Session] = []
+        self._sessions_lock = threading.RLock()
         self._is_closed = False
 
     def __enter__(self) -> Self:
@@ -37,7 +41,9 @@ class SessionPool:
     def __exit__(self, *exception: Any) -> None:
         self._is_closed = True
         with contextlib.ExitStack() as stack:
-            for session in self._sessions.copy().values():
+            with self._sessions_lock:
+                sessions = [*self._sessions.values(), *self._ended_sessions]
+            for session in sessions:
                 stack.callback(session.__exit__, *exception)
 
     def follow_name(self, name: str) -> "FollowedRoot":
@@ -48,12 +54,27 @@ class SessionPool:
         """Closes every session, as `Session.close` does."""
         self.__exit__(None, None, None)
 
+    def _import_name(self, shard: int, name: str) -> Reference:
+        """Replaces the session of `shard` if it has ended."""
+        session = self._get_session(shard)
+        try:
+            return session.import_name(name)
+        except UnknownSessionError:
+            if self._is_closed:
+                raise
+        with self._sessions_lock:
+            if self._sessions.get(shard) is session:
+                self._ended_sessions.append(self._sessions.pop(shard))
+        return self._get_session(shard).import_name(name)
+
     def _get_session(self, shard: int) -> Session:
-        if shard not in self._sessions:
-            session = self._client.open_session(shard=shard, sheds_load=self._sheds_load)
-            if self._sessions.setdefault(shard, session) is not session or self._is_closed:
-                session.close()
-        return self._sessions[shard]
+        if (session := self._sessions.get(shard)) is None:
+            opened = self._client.open_session(shard=shard, sheds_load=self._sheds_load)
+            with self._sessions_lock:
+                session = self._sessions.setdefault(shard, opened)
+            if session is not opened or self._is_closed:
+                opened.close()
+        return session
 
 
 class FollowedRoot:
@@ -66,7 +87,7 @@ class FollowedRoot:
     def __init__(self, pool: SessionPool, name: str, host: int) -> None:
         self._pool = pool
         self._name = name
-        self._root = pool._get_session(host).import_name(name)
+        self._root = pool._import_name(host, name)
         # Reentrant, because a signal handler may make a call.
         self._root_lock = threading.RLock()
         self._switch_lock = threading.Lock()
@@ -115,7 +136,7 @@ class FollowedRoot:
         old_root, old_session = self._root, self._root.session
         # This barrier holds no message back. It does not return while the component is suspended.
         barrier = old_session._submit_barrier(old_root)
-        new_root = self._pool._get_session(host).import_name(self._name)
+        new_root = self._pool._import_name(host, self._name)
         barrier.wait_for_result(PREPARATION_TIMEOUT_S)
         with self._root_lock:
             # If the name has another component by now, a termination rejects this one.
