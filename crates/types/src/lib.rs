@@ -22,6 +22,7 @@ pub mod recovery;
 pub mod request;
 pub mod rollout;
 pub mod session;
+pub mod stall;
 pub mod state;
 pub mod state_machine;
 pub mod status;

@@ -5,7 +5,10 @@ use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ComponentId, MonotonicTime};
+use crate::{
+    ComponentId, MonotonicTime,
+    stall::{MAX_STALL_DURATION, StallDetector},
+};
 
 /// An overloaded queue refuses the calls that would wait longer than this.
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
@@ -13,11 +16,11 @@ pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 const OBSERVATION_PERIOD: Duration = Duration::from_millis(500);
 /// A period ends after a quarter of that if the backlog would take longer than this to clear. At three times
 /// the capacity, no admitted call then waits for much more than a second.
-const MAX_BURST_DELAY: Duration = Duration::from_millis(750);
+pub const MAX_BURST_DELAY: Duration = Duration::from_millis(750);
 /// A backlog shrinks if it loses at least one entry for this many departures.
-const MAX_DEPARTURES_PER_SHRINK: u64 = 20;
+pub const MAX_DEPARTURES_PER_SHRINK: u64 = 20;
 /// An overload ends this long after its last excessive delay, since clients return gradually.
-const OVERLOAD_EXPIRY: Duration = Duration::from_secs(3);
+pub const OVERLOAD_EXPIRY: Duration = Duration::from_secs(3);
 
 const _: () = assert!(OBSERVATION_PERIOD.as_millis() > MAX_QUEUE_DELAY.as_millis());
 const _: () = assert!(OVERLOAD_EXPIRY.as_millis() > 2 * OBSERVATION_PERIOD.as_millis());
@@ -116,7 +119,9 @@ enum State {
     Normal,
     /// The delay has been excessive throughout the current period.
     Burst {
+        start: MonotonicTime,
         period_start: MonotonicTime,
+        /// With the late arrivals since `period_start`.
         initial_length: u64,
         departure_count: u64,
         /// The backlog did not shrink in the previous period.
@@ -141,9 +146,33 @@ impl OverloadDetector {
         matches!(self.0, State::Overload { expiry } if now < expiry)
     }
 
-    /// An entry has left the queue, which has `length` more and delays them by `delay`.
-    pub fn record_departure(&mut self, now: MonotonicTime, delay: Duration, length: u64) {
-        let start_period = |has_persisted| State::Burst {
+    /// Whether the delay is excessive without a stall, and may still be that of a burst.
+    pub fn is_observing(&self) -> bool {
+        matches!(self.0, State::Burst { .. })
+    }
+
+    /// An entry has come from the backlog of an earlier queue, which is judged there, so it is no growth of this one.
+    /// That ends after [`MAX_STALL_DURATION`], because such entries can cause others for ever.
+    pub fn record_late_arrival(&mut self, now: MonotonicTime) {
+        if let State::Burst { start, initial_length, .. } = &mut self.0
+            && now < *start + MAX_STALL_DURATION
+        {
+            *initial_length += 1;
+        }
+    }
+
+    /// An entry has left the queue, which has `length` more and delays them by `delay`. No overload begins while
+    /// `stalls` explains that delay.
+    pub fn record_departure(
+        &mut self,
+        now: MonotonicTime,
+        delay: Duration,
+        length: u64,
+        stalls: &mut StallDetector,
+    ) {
+        let is_stalled = stalls.explain_delay(now, delay);
+        let start_period = |start, has_persisted| State::Burst {
+            start,
             period_start: now,
             initial_length: length,
             departure_count: 0,
@@ -152,10 +181,18 @@ impl OverloadDetector {
         let is_overloaded = self.is_overloaded_at(now);
         match &mut self.0 {
             _ if delay <= MAX_QUEUE_DELAY && is_overloaded => {}
-            _ if delay <= MAX_QUEUE_DELAY => self.0 = State::Normal,
+            _ if !is_overloaded && (is_stalled || delay <= MAX_QUEUE_DELAY) => {
+                self.0 = State::Normal
+            }
             State::Overload { .. } => *self = Self::from_overload(now),
-            State::Normal => self.0 = start_period(false),
-            State::Burst { period_start, initial_length, departure_count, has_persisted } => {
+            State::Normal => self.0 = start_period(now, false),
+            State::Burst {
+                start,
+                period_start,
+                initial_length,
+                departure_count,
+                has_persisted,
+            } => {
                 *departure_count += 1;
                 let elapsed = now.duration_since(*period_start);
                 let is_urgent = elapsed >= OBSERVATION_PERIOD / 4
@@ -168,7 +205,7 @@ impl OverloadDetector {
                 let persists = shrink_count * MAX_DEPARTURES_PER_SHRINK < *departure_count;
                 match persists && *has_persisted {
                     true => *self = Self::from_overload(now),
-                    false => self.0 = start_period(persists),
+                    false => self.0 = start_period(*start, persists),
                 }
             }
         }
@@ -177,21 +214,27 @@ impl OverloadDetector {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
 
-    /// Runs a queue that serves one entry in a millisecond, except in `stall_ms`. Returns the times
+    /// Runs a queue that serves one entry in a millisecond, except while it `is_stopped`. Returns the times
     /// at which it was overloaded.
     fn list_overloaded_times_ms(
-        stall_ms: std::ops::Range<u64>,
+        is_stopped: impl Fn(u64) -> bool,
         count_arrivals: impl Fn(u64) -> u64,
     ) -> Vec<u64> {
         let (mut detector, mut length) = (OverloadDetector::default(), 0);
+        let mut stalls = StallDetector::default();
         let is_overloaded = |&time_ms: &u64| {
+            let now = MonotonicTime(1000 * time_ms);
+            (0..count_arrivals(time_ms)).for_each(|_| stalls.record_input(now));
             length += count_arrivals(time_ms);
-            if length > 0 && !stall_ms.contains(&time_ms) {
+            if length > 0 && !is_stopped(time_ms) {
                 length -= 1;
                 let delay = Duration::from_millis(length);
-                detector.record_departure(MonotonicTime(1000 * time_ms), delay, length);
+                stalls.record_departure(now);
+                detector.record_departure(now, delay, length, &mut stalls);
             }
             detector.is_overloaded()
         };
@@ -201,33 +244,53 @@ mod tests {
     #[test]
     fn growing_backlog_is_an_overload_from_a_second_of_work_until_three_seconds_after_it_is_gone() {
         let count_arrivals = |time_ms| if time_ms < 2000 { 3 } else { time_ms % 2 };
-        let times_ms = list_overloaded_times_ms(0..0, count_arrivals);
+        let times_ms = list_overloaded_times_ms(|_| false, count_arrivals);
         assert!((500..=525).contains(&times_ms[0]), "time_ms={}", times_ms[0]);
         assert!((12_790..12_810).contains(times_ms.last().unwrap()), "{:?}", times_ms.last());
     }
 
     #[test]
     fn slowly_growing_backlog_is_an_overload_a_second_after_its_delay_became_excessive() {
-        assert_eq!(list_overloaded_times_ms(0..0, |time_ms| 1 + time_ms % 2)[0], 1201);
+        assert_eq!(list_overloaded_times_ms(|_| false, |time_ms| 1 + time_ms % 2)[0], 1201);
     }
 
     #[test]
     fn flood_is_an_overload_before_it_has_lasted_a_second() {
-        assert_eq!(list_overloaded_times_ms(0..0, |_| 50)[0], 252);
+        assert_eq!(list_overloaded_times_ms(|_| false, |_| 50)[0], 252);
     }
 
     #[test]
     fn shrinking_backlog_of_a_batch_or_a_stall_is_no_overload() {
         let count_steady_arrivals = |time_ms| u64::from(time_ms % 10 < 8);
-        assert_eq!(list_overloaded_times_ms(1000..4000, count_steady_arrivals), []);
+        assert_eq!(
+            list_overloaded_times_ms(
+                |time_ms| (1000..4000).contains(&time_ms),
+                count_steady_arrivals
+            ),
+            []
+        );
         let count_batch_arrivals = |time_ms| if time_ms < 100 { 100 } else { time_ms % 2 };
-        assert_eq!(list_overloaded_times_ms(0..0, count_batch_arrivals), []);
+        assert_eq!(list_overloaded_times_ms(|_| false, count_batch_arrivals), []);
+    }
+
+    #[test]
+    fn slow_second_is_no_overload_but_a_lasting_slowdown_is() {
+        let count_arrivals = |time_ms| time_ms % 2;
+        let list_times_ms = |slow_ms: Range<u64>| {
+            list_overloaded_times_ms(
+                |time_ms| slow_ms.contains(&time_ms) && time_ms % 10 > 0,
+                count_arrivals,
+            )
+        };
+        assert_eq!(list_times_ms(3000..4900), []);
+        let time_ms = list_times_ms(3000..20_000)[0];
+        assert!((5000..5500).contains(&time_ms), "time_ms={time_ms}");
     }
 
     #[test]
     fn consecutive_bursts_do_not_add_up() {
         let count_arrivals = |time_ms| if time_ms % 1000 < 300 { 3 } else { 0 };
-        assert_eq!(list_overloaded_times_ms(0..0, count_arrivals), []);
+        assert_eq!(list_overloaded_times_ms(|_| false, count_arrivals), []);
     }
 
     #[test]

@@ -425,6 +425,8 @@ class Dispatcher:
         del (lane.unacknowledged if lane else queue.accepted)[request_id]
         queue.in_flight_count -= lane is not None
         if permit:
+            if response_kind not in ("accepted", "refused"):
+                permit.report_answer(now)
             permit.release(is_answered=response_kind != "accepted")
         queue.ack_timeout_s, queue.has_route_reset = MIN_ACK_TIMEOUT_S, False
         queue.restart_ack_timeout(now)

@@ -1,14 +1,16 @@
 """The client's one congestion control: a window for each method of each target of a session.
 
-A window has no limit until a sign of overload. Each sign cuts the limit, which grows back with
-time. A session that sheds load refuses the excess before it is encoded, numbered or sent, and any
-other session delays it. The rules are those of the Rust client.
+A window has no limit until a sign of overload. Each sign cuts the limit. Prompt answers raise it
+and soon remove it, and so, more slowly, does time. A session that sheds load refuses the excess
+before it is encoded, numbered or sent, and any other session delays it.
+The rules are those of the Rust client.
 """
 
 import math
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 
+from vatwork._stalls import StallDetector
 from vatwork._waiters import Waiters
 from vatwork.errors import Overload, OverloadedError
 
@@ -18,6 +20,9 @@ MIN_LIMIT = 1
 REDUCTION_FACTOR = 0.75
 # A limit is multiplied by 2^(t^2) at t seconds after the last sign, so after this long it is void.
 LIMIT_LIFETIME_S = 5.0
+# From this long after the last sign, a prompt answer that has hardly been queued removes the limit.
+RECOVERY_TIME_S = 0.25
+MAX_RECOVERED_QUEUE_DELAY_S = 0.025
 RETRY_DELAY_S = 0.05
 MIN_PRUNED_WINDOW_COUNT = 64
 MAX_QUEUE_DELAY_S = 0.1
@@ -46,11 +51,13 @@ class OverloadDetector:
     initial_length: int = 0
     departure_count: int = 0
     has_persisted: bool = False
+    stalls: StallDetector = field(default_factory=StallDetector)
 
     def record_departure(self, now: float, delay_s: float, length: int) -> bool:
         """Returns whether `delay_s` is excessive and the queue is overloaded."""
-        if delay_s <= MAX_QUEUE_DELAY_S:
+        if self.stalls.record_departure(now, delay_s) or delay_s <= MAX_QUEUE_DELAY_S:
             self.period_start_time = None
+        if delay_s <= MAX_QUEUE_DELAY_S:
             return False
         is_overloaded = now < self.expiry_time
         self.departure_count += 1
@@ -86,11 +93,16 @@ class Window:
     reduction_time: float = -math.inf
     growth_start_time: float = -math.inf
     reduced_limit: float = math.inf
+    confirmed_limit: float = 0
+    """The highest limit that answers to messages since `growth_start_time` have shown to be safe."""
+    min_latency_s: float = math.inf
     overload: Overload = CLIENT_OVERLOAD
 
     def get_limit(self, now: float) -> float:
         age_s = now - self.growth_start_time
-        return self.reduced_limit * math.exp2(age_s**2) if age_s < LIMIT_LIFETIME_S else math.inf
+        if age_s >= LIMIT_LIFETIME_S:
+            return math.inf
+        return max(self.confirmed_limit, self.reduced_limit * math.exp2(age_s**2))
 
     def count_messages(self) -> int:
         """Includes those not yet received by the driver, and interrupted ones until the next."""
@@ -163,6 +175,7 @@ class Permit:
         window.add_bytes(self.byte_count)
         window.unanswered_count += 1
         window.unsent_count += 1
+        window.detector.stalls.record_input(self.entry_time)
         window.entered_serial_number = self.serial_number
 
     def can_send(self, now: float, in_flight_count: int) -> bool:
@@ -173,6 +186,7 @@ class Permit:
         window = self.window
         if not window.sheds_load:
             self.entry_time = now
+            self.position = int(min(self.position, window.get_limit(now)))
         if not self.is_sent:
             self.is_sent = True
             window.unsent_count -= 1
@@ -182,7 +196,8 @@ class Permit:
     def report_overload(self, now: float, overload: Overload, in_flight_count: int) -> None:
         """A message that entered the window before the last cut only delays the limit's growth."""
         window = self.window
-        old_limit, window.growth_start_time = window.get_limit(now), now
+        old_limit = window.get_limit(now)
+        window.growth_start_time, window.confirmed_limit = now, 0
         if min(self.entry_time, now - MAX_QUEUE_DELAY_S) <= window.reduction_time:
             return
         count = window.unanswered_count if window.sheds_load else in_flight_count
@@ -193,6 +208,21 @@ class Permit:
             limit = min(limit, self.position * MAX_QUEUE_DELAY_S / delay_s)
         window.reduced_limit, window.overload = max(limit, MIN_LIMIT), overload
         window.reduction_time = now
+
+    def report_answer(self, now: float) -> None:
+        """The message has its result. One from before the last sign says nothing about the present."""
+        window, latency_s = self.window, now - self.entry_time
+        window.min_latency_s = min_latency_s = min(window.min_latency_s, latency_s)
+        if window.reduction_time == -math.inf or self.entry_time <= window.growth_start_time:
+            return
+        max_latency_s = min(MAX_QUEUE_DELAY_S, min_latency_s + MAX_RECOVERED_QUEUE_DELAY_S)
+        if now >= window.growth_start_time + RECOVERY_TIME_S and latency_s <= max_latency_s:
+            window.reduction_time = window.growth_start_time = -math.inf
+            return
+        # As in a cut, the latency is taken to be proportional to the position.
+        acceptable_latency_s = min_latency_s + MAX_QUEUE_DELAY_S * REDUCTION_FACTOR
+        limit = self.position * acceptable_latency_s / latency_s if latency_s > 0 else math.inf
+        window.confirmed_limit = max(window.confirmed_limit, limit)
 
     def release(self, is_answered: bool) -> None:
         """Releases the bytes of a saved message, and also the count of an answered one."""

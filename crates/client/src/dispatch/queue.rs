@@ -493,6 +493,11 @@ impl RequestQueue {
         {
             chain.record_refused_request(serial_number);
         }
+        if let Some(permit) =
+            entry.permit.as_ref().filter(|_| !matches!(response, Response::Refused(_)))
+        {
+            permit.report_answer(now);
+        }
         // The caller may submit its next message as soon as it has this result.
         drop(entry.permit);
         if entry.timing == Timing::AfterAcks {

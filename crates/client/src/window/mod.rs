@@ -1,7 +1,8 @@
 //! The client's one congestion control: a window for each method of each target of a session.
 //!
-//! A window has no limit until a sign of overload. Each sign cuts the limit, which grows back with
-//! time. A session that sheds load refuses the excess before it is numbered or sent, which costs no
+//! A window has no limit until a sign of overload. Each sign cuts the limit. Prompt answers raise it
+//! and soon remove it, and so, more slowly, does time.
+//! A session that sheds load refuses the excess before it is numbered or sent, which costs no
 //! node anything. Any other session delays it. See `journal/design/admission.md`.
 
 use std::{
@@ -22,6 +23,7 @@ use vatwork_types::{
     MonotonicTime,
     overload::{Cause, MAX_QUEUE_DELAY, Overload, OverloadDetector},
     session::get_order_group,
+    stall::StallDetector,
 };
 
 use crate::{Error, Result};
@@ -37,6 +39,9 @@ const MIN_LIMIT: f64 = 1.0;
 const REDUCTION_FACTOR: f64 = 0.75;
 /// A limit is multiplied by `2^(t^2)` at `t` seconds after the last sign, so after this long it is void.
 const LIMIT_LIFETIME: Duration = Duration::from_secs(5);
+/// From this long after the last sign, a prompt answer that has hardly waited in a queue removes the limit.
+const RECOVERY_TIME: Duration = Duration::from_millis(250);
+const MAX_RECOVERED_QUEUE_DELAY: Duration = Duration::from_millis(25);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
 const MIN_PRUNED_WINDOW_COUNT: usize = 64;
 const CLIENT_OVERLOAD: Overload = Overload::from_cause(Cause::ClientQueue);
@@ -73,6 +78,9 @@ struct WindowState {
     unsent_count: u64,
     unacknowledged_bytes: usize,
     detector: OverloadDetector,
+    stalls: StallDetector,
+    /// Of any answer. What another answer takes longer, it has waited in a queue.
+    min_latency: Option<Duration>,
     reduction: Option<Reduction>,
 }
 
@@ -82,18 +90,28 @@ struct Reduction {
     limit: f64,
     /// The limit grows only from the last sign of overload on, so not while a backlog drains.
     growth_start: Instant,
+    /// The highest limit that the answers to messages since `growth_start` have shown to be safe.
+    confirmed_limit: f64,
     overload: Overload,
 }
 
 impl WindowState {
     fn get_limit(&self, now: Instant) -> f64 {
-        let Some(Reduction { limit, growth_start, .. }) = self.reduction else {
+        let Some(Reduction { limit, growth_start, confirmed_limit, .. }) = self.reduction else {
             return f64::INFINITY;
         };
         match now - growth_start {
-            age if age < LIMIT_LIFETIME => limit * age.as_secs_f64().powi(2).exp2(),
+            age if age < LIMIT_LIFETIME => {
+                confirmed_limit.max(limit * age.as_secs_f64().powi(2).exp2())
+            }
             _ => f64::INFINITY,
         }
+    }
+}
+
+impl Window {
+    fn convert_time(&self, now: Instant) -> MonotonicTime {
+        MonotonicTime::default() + (now - self.created_at)
     }
 }
 
@@ -149,6 +167,7 @@ impl Windows {
         self.client_bytes.fetch_add(byte_count, Relaxed);
         state.unanswered_count += 1;
         state.unsent_count += 1;
+        state.stalls.record_input(window.convert_time(now));
         let position = state.unanswered_count;
         drop(state);
         Ok(Permit { window, entered_at: now, position, byte_count, is_sent: false })
@@ -161,7 +180,7 @@ pub(crate) struct Permit {
     /// When the window last let the message pass: at its submission if the session sheds load, and
     /// otherwise at each attempt.
     entered_at: Instant,
-    /// The window's unanswered messages at the submission, this one included.
+    /// The window's unanswered messages at the submission, this one included, up to the limit at `entered_at`.
     position: usize,
     /// 0 once the message is acknowledged.
     byte_count: usize,
@@ -192,14 +211,17 @@ impl Permit {
     pub fn report_attempt(&mut self, now: Instant) {
         if !self.sheds_load() {
             self.entered_at = now;
+            self.position = self.position.min(self.window.state.lock().get_limit(now) as usize);
         }
         if std::mem::replace(&mut self.is_sent, true) {
             return;
         }
         let (delay, mut state) = (now - self.entered_at, self.window.state.lock());
         state.unsent_count -= 1;
-        let (time, length) = (now - self.window.created_at, state.unsent_count);
-        state.detector.record_departure(MonotonicTime::default() + time, delay, length);
+        let (time, length) = (self.window.convert_time(now), state.unsent_count);
+        let WindowState { detector, stalls, .. } = &mut *state;
+        stalls.record_departure(time);
+        detector.record_departure(time, delay, length, stalls);
         if delay > MAX_QUEUE_DELAY && state.detector.is_overloaded() {
             drop(state);
             self.report_overload(now, CLIENT_OVERLOAD, 0);
@@ -213,7 +235,7 @@ impl Permit {
         if let Some(reduction) = &mut state.reduction
             && (self.entered_at <= reduction.time || now < reduction.time + MAX_QUEUE_DELAY)
         {
-            reduction.growth_start = now;
+            (reduction.growth_start, reduction.confirmed_limit) = (now, 0.0);
             return;
         }
         let count = if self.sheds_load() { state.unanswered_count } else { in_flight_count };
@@ -224,7 +246,29 @@ impl Permit {
             limit = limit.min(self.position as f64 * factor);
         }
         let limit = limit.max(MIN_LIMIT);
-        state.reduction = Some(Reduction { time: now, limit, growth_start: now, overload });
+        state.reduction =
+            Some(Reduction { time: now, limit, growth_start: now, confirmed_limit: 0.0, overload });
+    }
+
+    /// The message was accepted, and has its result. One from before the last sign says nothing about the present.
+    pub fn report_answer(&self, now: Instant) {
+        let (latency, mut state) = (now - self.entered_at, self.window.state.lock());
+        let min_latency = state.min_latency.map_or(latency, |min_latency| min_latency.min(latency));
+        state.min_latency = Some(min_latency);
+        let Some(reduction) = &mut state.reduction else { return };
+        if self.entered_at <= reduction.growth_start {
+            return;
+        }
+        if now >= reduction.growth_start + RECOVERY_TIME
+            && latency <= MAX_QUEUE_DELAY.min(min_latency + MAX_RECOVERED_QUEUE_DELAY)
+        {
+            state.reduction = None;
+            return;
+        }
+        // As in a cut, the latency is taken to be proportional to the position.
+        let acceptable_latency = min_latency + MAX_QUEUE_DELAY.mul_f64(REDUCTION_FACTOR);
+        let limit = self.position as f64 * acceptable_latency.div_duration_f64(latency);
+        reduction.confirmed_limit = reduction.confirmed_limit.max(limit);
     }
 
     pub fn release_bytes(&mut self) {

@@ -124,3 +124,61 @@ fn queue_in_the_client_is_kept_short_under_overload_and_a_stall_refuses_nothing(
     assert!(max_delay < 2 * MAX_QUEUE_DELAY, "max_delay={max_delay:?}");
     assert_eq!(run_slow_link(7, 1000..2500).0, 0);
 }
+
+/// After a cut to one message, 2 calls a millisecond are answered in `latency_ms`. Returns the time of the last refusal.
+fn find_last_refusal_ms(latency_ms: u64) -> u64 {
+    let (windows, start) = (Windows::new(true, Arc::default()), Instant::now());
+    let acquire_permit = |now| windows.acquire_permit(now, create_name(1, 1), "add", 0);
+    acquire_permit(start).unwrap().report_overload(start, OVERLOAD, 1);
+    let (mut permits, mut last_refusal_ms) = (VecDeque::<Permit>::new(), 0);
+    for time_ms in 1..3000 {
+        let now = start + Duration::from_millis(time_ms);
+        let answer_time = now - Duration::from_millis(latency_ms.min(time_ms));
+        while let Some(permit) = permits.pop_front_if(|permit| permit.entered_at <= answer_time) {
+            permit.report_answer(now);
+        }
+        // A burst shows whether a limit remains.
+        for _ in 0..if time_ms == 500 { 5000 } else { 2 } {
+            match acquire_permit(now) {
+                Ok(permit) => permits.push_back(permit),
+                Err(_) => last_refusal_ms = time_ms,
+            }
+        }
+    }
+    last_refusal_ms
+}
+
+#[test]
+fn prompt_answers_remove_the_limit_within_300_ms() {
+    for (latency_ms, max_time_ms) in [(2, 10), (10, 50), (50, 300), (95, 300)] {
+        let time_ms = find_last_refusal_ms(latency_ms);
+        assert!((1..=max_time_ms).contains(&time_ms), "latency_ms={latency_ms} time_ms={time_ms}");
+    }
+}
+
+#[test]
+fn answers_that_have_waited_or_precede_the_refusal_leave_the_limit() {
+    let (windows, start) = (Windows::new(true, Arc::default()), Instant::now());
+    let get_time = |time_ms| start + Duration::from_millis(time_ms);
+    let mut permits = Vec::from_iter(
+        (0..100).map(|_| windows.acquire_permit(start, create_name(1, 1), "add", 0).unwrap()),
+    );
+    permits[99].report_overload(start, OVERLOAD, 100);
+    permits.drain(..).for_each(|permit| permit.report_answer(get_time(1)));
+    let permits = acquire_permits(&windows, get_time(200), 1, "add");
+    assert_eq!(permits.len(), 78);
+    permits.into_iter().for_each(|permit| permit.report_answer(get_time(290)));
+    assert_eq!(acquire_permits(&windows, get_time(290), 1, "add").len(), 80);
+}
+
+#[test]
+fn prompt_answer_raises_the_limit_of_a_session_that_sheds_no_load_in_proportion() {
+    let (windows, start) = create_reduced_windows(false);
+    let acquire_permit =
+        |_| windows.acquire_permit(start, create_name(1, 1), "forward", 0).unwrap();
+    let mut permits = Vec::from_iter((0..10_000).map(acquire_permit));
+    let [attempt_time, now] = [1, 26].map(|time_ms| start + Duration::from_millis(time_ms));
+    permits[9999].report_attempt(attempt_time);
+    permits[9999].report_answer(now);
+    assert!(permits[0].can_send(now, 299) && !permits[0].can_send(now, 301));
+}

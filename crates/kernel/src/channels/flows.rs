@@ -374,7 +374,8 @@ impl Kernel {
         }
         self.channels.backlogs.remove_item(flow);
         let (is_foreground, now) = (flow.is_foreground_item(head), self.now.monotonic);
-        self.admission.flow_loads.remove_item(flow, is_foreground, remaining_count, now);
+        let stalls = &mut self.admission.stalls;
+        self.admission.flow_loads.remove_item(flow, is_foreground, remaining_count, now, stalls);
         if let Some(charge) = find_item_charge(head) {
             self.remove_charge(charge);
         }

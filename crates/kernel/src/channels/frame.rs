@@ -12,10 +12,7 @@ use super::{
     flows::Destination,
 };
 use crate::{
-    flow_control::{
-        admission::Refusal,
-        downstream::{EntryPoint, QueueId},
-    },
+    flow_control::downstream::{EntryPoint, QueueId, Report},
     identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
     lifecycle::rejections::RejectionPage,
     ordering::{
@@ -245,7 +242,7 @@ pub struct Signals {
     /// Requests elements of `queue_sizes`, each for messages of the given size.
     pub size_queries: BTreeMap<(HolderId, Sink), u64>,
     /// See [`crate::flow_control::downstream`].
-    pub refusals: BTreeMap<(EntryPoint, QueueId), Refusal>,
+    pub refusals: BTreeMap<(EntryPoint, QueueId), Report>,
     pub trees: Vec<TreeSignal>,
     /// See [`crate::flow_control::shard_load`].
     pub load_percent: u8,

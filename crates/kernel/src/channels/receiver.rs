@@ -61,8 +61,8 @@ impl Kernel {
         if signals.has_gap {
             self.channels.restart_transmission(peer);
         }
-        for (key, refusal) in signals.refusals {
-            self.downstream.record_refusal(key, refusal, self.now.monotonic);
+        for (key, report) in signals.refusals {
+            self.downstream.record_report(key, report, self.now.monotonic);
         }
         for ((component, sink), size) in signals.queue_sizes {
             self.receive_queue_report(component, sink, size);

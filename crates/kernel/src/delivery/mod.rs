@@ -158,6 +158,9 @@ impl Kernel {
                 scope.import_notification(watcher, max_bytes, is_undecodable)
             }
         };
+        if self.admission.is_late(component, self.now.monotonic) {
+            transaction.mark_late();
+        }
         match input {
             Ok(input) => self.start_execution(module, transaction, input, lane, Purpose::Event),
             Err(reason @ Reason::Trapped { .. }) => {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use vatwork_types::{
     ComponentId, MonotonicTime,
     overload::{Cause, MAX_QUEUE_DELAY, Overload, OverloadDetector},
+    stall::StallDetector,
 };
 
 use super::{
@@ -33,10 +34,16 @@ pub struct QueueState {
     pub byte_count: u64,
 }
 
+/// The wait in a queue that is overloaded, or whose delay is excessive although it is served.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Prediction {
+    pub delay: Duration,
+    pub is_overloaded: bool,
+}
+
 impl QueueState {
-    /// `delay` is `None` without an overload.
-    pub fn from_delay(target: Option<ComponentId>, delay: Option<Duration>) -> Self {
-        let (delay, is_overloaded) = (delay.unwrap_or_default(), delay.is_some());
+    pub fn from_delay(target: Option<ComponentId>, prediction: Option<Prediction>) -> Self {
+        let Prediction { delay, is_overloaded } = prediction.unwrap_or_default();
         Self { target, delay, is_overloaded, ..Self::default() }
     }
 }
@@ -67,7 +74,9 @@ pub(super) struct QueueLoad {
     service_time: Duration,
     /// The last departure, or the arrival at an empty queue.
     service_start: MonotonicTime,
-    detector: OverloadDetector,
+    pub detector: OverloadDetector,
+    /// Until then, departures are the end of a backlog that has not been an overload.
+    backlog_end: MonotonicTime,
 }
 
 impl QueueLoad {
@@ -103,17 +112,21 @@ impl QueueLoad {
         self.lane_count = self.lane_count + u64::from(new_length > 0) - u64::from(old_length > 0);
     }
 
-    /// The delay of a message behind `lane_length` others in its lane. `None` without an overload, which also
-    /// expires in a queue that has stalled.
-    pub fn predict_delay(&self, lane_length: u64, now: MonotonicTime) -> Option<Duration> {
+    /// The delay of a message behind `lane_length` others in its lane. `None` for a short queue, and for one that has
+    /// stopped, once its overload has expired.
+    pub fn predict_delay(&self, lane_length: u64, now: MonotonicTime) -> Option<Prediction> {
         // Lanes take turns. The message in service is not counted, so that one can wait behind it.
         let lane_count = self.lane_count + u64::from(lane_length == 0);
         let turn_count = ((lane_length + 1) * lane_count - 1).min(self.message_count);
         let is_overloaded = self.detector.is_overloaded_at(now);
-        is_overloaded.then(|| self.estimate_delay(turn_count.saturating_sub(1)))
+        let is_delayed = self.detector.is_observing() && now < self.service_start + MAX_QUEUE_DELAY;
+        (is_overloaded || is_delayed).then(|| Prediction {
+            delay: self.estimate_delay(turn_count.saturating_sub(1)),
+            is_overloaded,
+        })
     }
 
-    pub fn record_departure(&mut self, now: MonotonicTime) {
+    pub fn record_departure(&mut self, now: MonotonicTime, stalls: &mut StallDetector) {
         let sample = now.duration_since(std::mem::replace(&mut self.service_start, now));
         // A stall says nothing about the service rate, so an estimate can at most double.
         self.service_time += match sample > MAX_QUEUE_DELAY {
@@ -125,8 +138,11 @@ impl QueueLoad {
             self.service_time /= 2;
             self.departure_count /= 2;
         }
-        let length = self.get_length();
-        self.detector.record_departure(now, self.estimate_delay(length), length);
+        let (length, delay) = (self.get_length(), self.estimate_backlog());
+        self.detector.record_departure(now, delay, length, stalls);
+        if self.detector.is_observing() || stalls.is_stalled() {
+            self.backlog_end = now + 2 * MAX_QUEUE_DELAY;
+        }
     }
 }
 
@@ -135,6 +151,8 @@ pub struct Admission {
     /// The queues that are not empty, or were overloaded recently.
     loads: FxHashMap<HolderId, QueueLoad>,
     pruner: Pruner,
+    pub stalls: StallDetector,
+    pub(super) next_log_time: MonotonicTime,
     pub flow_loads: FlowLoads,
     pub shard_load: super::shard_load::ShardLoad,
     /// The components that wait for their first `start`, with a lane for each parent.
@@ -149,6 +167,8 @@ impl Admission {
             budget_bytes,
             loads: FxHashMap::default(),
             pruner: Pruner::default(),
+            stalls: StallDetector::default(),
+            next_log_time: MonotonicTime::default(),
             flow_loads: FlowLoads::default(),
             shard_load: Default::default(),
             spawns: LaneLoads::default(),
@@ -185,8 +205,26 @@ impl Admission {
         }
     }
 
+    /// Whether the deliveries of `component` come out of the backlog of a burst or a stall.
+    pub fn is_late(&self, component: HolderId, now: MonotonicTime) -> bool {
+        self.stalls.is_stalled()
+            || self.loads.get(&component).is_some_and(|load| now < load.backlog_end)
+    }
+
+    pub fn record_late_message(&mut self, component: HolderId, now: MonotonicTime) {
+        if let Some(load) = self.loads.get_mut(&component) {
+            load.detector.record_late_arrival(now);
+        }
+    }
+
+    /// The messages for `owner` at the ingress.
+    pub fn count_requests(&self, owner: HolderId) -> u64 {
+        self.loads.get(&owner).map_or(0, |load| load.request_count)
+    }
+
     /// A message for `owner` has joined the ingress.
     pub fn add_request(&mut self, owner: HolderId, now: MonotonicTime) {
+        self.stalls.record_input(now);
         self.open_load(owner, now).request_count += 1;
     }
 
@@ -221,10 +259,13 @@ impl Admission {
     ) {
         let load = self.loads.get_mut(&owner).expect("the message was counted");
         update_counts(load);
+        if is_departure {
+            self.stalls.record_departure(now);
+        }
         if load.is_expired(now) {
             self.loads.remove(&owner);
         } else if is_departure {
-            load.record_departure(now);
+            load.record_departure(now, &mut self.stalls);
         }
     }
 }

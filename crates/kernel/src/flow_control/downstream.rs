@@ -11,16 +11,18 @@
 //! 3. The next trade reaches the account, so shard 3 tells shard 1 that the hub's method does.
 //! 4. Shard 1 refuses that method. For [`ROUTE_LIFETIME`], so it does whenever the queue refuses any entry point.
 //!
+//! A queue also reports an excessive delay that is no overload yet. [`super::pending_calls`] decides whether that refuses.
+//!
 //! A call from before step 2 closes no method. It may have started a batch that no further call adds to.
 //! All state except the traces is volatile. See `journal/design/entry-points.md`.
 
-use std::hash::Hash;
+use std::{hash::Hash, time::Duration};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use vatwork_types::{MonotonicTime, ShardId, TraceId, overload::Overload};
+use vatwork_types::{ComponentId, MonotonicTime, ShardId, TraceId, overload::MAX_QUEUE_DELAY};
 
-use super::{admission::Refusal, pruning::Pruner};
+use super::{admission::Refusal, pending_calls::PendingCalls, pruning::Pruner};
 use crate::{
     identity::{Identity, Sender},
     storage::routes::Routes,
@@ -29,6 +31,8 @@ use crate::{
 
 /// For one entry point. Further queues replace those that it reached longest ago.
 const MAX_QUEUE_COUNT: usize = 16;
+/// For how long traces name their methods after the report of a delay that is no overload.
+const DELAY_REPORT_LIFETIME: Duration = Duration::from_millis(250);
 
 fn compute_hash(value: impl Hash) -> u64 {
     let mut hasher = rustc_hash::FxHasher::default();
@@ -51,27 +55,35 @@ pub struct Trace {
     pub id: TraceId,
     /// `None` for administration, for a message to a promise, and in the rows of format versions 1 to 3.
     pub entry_point: Option<EntryPoint>,
+    /// The work has passed through the backlog of a burst or a stall, so later queues do not count it as growth.
+    pub is_late: bool,
 }
+
+/// In the encoding of a [`Trace`]. It is the highest bit of the shard, which no `ShardId` uses.
+const LATE_BIT: u128 = 1 << 95;
 
 impl From<TraceId> for Trace {
     fn from(id: TraceId) -> Self {
-        Self { id, entry_point: None }
+        Self { id, entry_point: None, is_late: false }
     }
 }
 
 /// Without an entry point, the variable-length encoding is that of the `TraceId`.
 impl From<Trace> for u128 {
-    fn from(Trace { id, entry_point }: Trace) -> Self {
+    fn from(Trace { id, entry_point, is_late }: Trace) -> Self {
         let (shard, hash) = entry_point.map_or((0, 0), |point| (point.shard.0, point.hash));
-        Self::from(hash) << 96 | Self::from(shard) << 64 | Self::from(id.0)
+        (Self::from(is_late) * LATE_BIT)
+            | Self::from(hash) << 96
+            | Self::from(shard) << 64
+            | Self::from(id.0)
     }
 }
 
 impl From<u128> for Trace {
     fn from(bits: u128) -> Self {
-        let (shard, hash) = (ShardId((bits >> 64) as u32), (bits >> 96) as u32);
+        let (shard, hash) = (ShardId(((bits & !LATE_BIT) >> 64) as u32), (bits >> 96) as u32);
         let entry_point = (shard != ShardId::CONTROL).then_some(EntryPoint { shard, hash });
-        Self { id: TraceId(bits as u64), entry_point }
+        Self { id: TraceId(bits as u64), entry_point, is_late: bits & LATE_BIT != 0 }
     }
 }
 
@@ -85,15 +97,24 @@ impl QueueId {
     }
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub refusal: Refusal,
+    /// Otherwise the delay is excessive, but may be that of a burst.
+    pub is_overloaded: bool,
+}
+
 #[derive(Default)]
 pub struct Downstream {
-    /// The last refusal of each queue, and when that ends.
-    refusals: FxHashMap<QueueId, (Overload, MonotonicTime)>,
-    refusal_pruner: Pruner,
-    /// The queues that have refused each entry point's work, and when they last did.
+    /// The last report of each queue, and when that ends.
+    reports: FxHashMap<QueueId, (Report, MonotonicTime)>,
+    report_pruner: Pruner,
+    /// The queues that have reported each entry point's work, and when they last did.
     routes: FxHashMap<EntryPoint, Vec<(QueueId, MonotonicTime)>>,
     route_pruner: Pruner,
-    last_refusal_time: Option<MonotonicTime>,
+    /// Until then, traces name their methods. `None` while all else is empty.
+    expiry: Option<MonotonicTime>,
+    pub pending_calls: PendingCalls,
 }
 
 fn is_recent(time: MonotonicTime, now: MonotonicTime) -> bool {
@@ -109,29 +130,29 @@ impl Downstream {
         routes: &Routes,
         now: MonotonicTime,
     ) -> Trace {
-        if self.last_refusal_time.is_some_and(|time| !is_recent(time, now)) {
+        if self.expiry.is_some_and(|expiry| expiry <= now) {
             *self = Self::default();
         }
         let Identity::Object(object) = target else { return id.into() };
         let lane = Some(session.holder).filter(|_| {
             target.get_component().map(|owner| routes.get_host(owner)) != Some(session.shard)
         });
-        let hash = self
-            .last_refusal_time
-            .map_or(0, |_| compute_hash((object.owner, method, lane)) as u32 | 1);
-        Trace { id, entry_point: Some(EntryPoint { shard: session.shard, hash }) }
+        let hash = self.expiry.map_or(0, |_| compute_hash((object.owner, method, lane)) as u32 | 1);
+        Trace { id, entry_point: Some(EntryPoint { shard: session.shard, hash }), is_late: false }
     }
 
-    pub fn record_refusal(
+    pub fn record_report(
         &mut self,
         (entry_point, queue): (EntryPoint, QueueId),
-        Refusal { overload, duration }: Refusal,
+        report: Report,
         now: MonotonicTime,
     ) {
-        self.last_refusal_time = Some(now);
-        self.refusal_pruner.prune_map(&mut self.refusals, |(_, end)| *end <= now);
+        let lifetime = if report.is_overloaded { ROUTE_LIFETIME } else { DELAY_REPORT_LIFETIME };
+        self.expiry = self.expiry.max(Some(now + lifetime));
+        self.report_pruner.prune_map(&mut self.reports, |(_, end)| *end <= now);
         // The prediction can be too long, and only a further call measures the queue again.
-        self.refusals.insert(queue, (overload, now + duration.min(MAX_REFUSAL_DURATION) / 2));
+        let end = now + report.refusal.duration.min(MAX_REFUSAL_DURATION) / 2;
+        self.reports.insert(queue, (report, end));
         if entry_point.hash == 0 {
             return;
         }
@@ -144,26 +165,55 @@ impl Downstream {
         queues.push((queue, now));
     }
 
-    /// Yields the unexpired refusals of the queues that `entry_point` reaches, with their remaining durations.
-    pub fn iter_refusals(
+    /// The longest refusal of a call through `entry_point` to `target`, which has `count_requests()` at the ingress.
+    /// `applies` selects the refusals that concern the call's session.
+    pub fn find_refusal(
+        &mut self,
+        (entry_point, target): (Option<EntryPoint>, ComponentId),
+        count_requests: impl FnOnce() -> u64,
+        applies: impl Fn(&Refusal) -> bool,
+        now: MonotonicTime,
+    ) -> Option<Refusal> {
+        self.expiry?;
+        let queues = entry_point.and_then(|point| self.routes.get(&point));
+        let last_report = queues.and_then(|queues| queues.last());
+        let has_report = last_report.is_some_and(|(_, time)| now < *time + MAX_QUEUE_DELAY);
+        let reports = self.iter_reports(entry_point, now);
+        let longest_refusal = reports.map(|(report, _)| report.refusal.duration).max();
+        let delay = has_report.then(|| MAX_QUEUE_DELAY + longest_refusal.unwrap_or_default());
+        let is_overloaded = self.pending_calls.judge_backlog(target, count_requests(), delay, now);
+        let (report, end) = (self.iter_reports(entry_point, now))
+            .filter(|(report, _)| {
+                (report.is_overloaded || is_overloaded) && applies(&report.refusal)
+            })
+            .max_by_key(|(_, end)| *end)?;
+        Some(Refusal { duration: end.duration_since(now), ..report.refusal })
+    }
+
+    /// A call to `target` was refused for a queue's delay. The next queue that limits such calls need not be observed.
+    pub fn record_refusal(&mut self, target: ComponentId, now: MonotonicTime) {
+        if let Some(expiry) = &mut self.expiry {
+            *expiry = now + ROUTE_LIFETIME;
+            self.pending_calls.record_refusal(target, now);
+        }
+    }
+
+    /// Yields the unexpired reports of the queues that `entry_point` reaches, and when they end.
+    fn iter_reports(
         &self,
         entry_point: Option<EntryPoint>,
         now: MonotonicTime,
-    ) -> impl Iterator<Item = Refusal> {
-        let Self { routes, refusals, .. } = self;
+    ) -> impl Iterator<Item = (Report, MonotonicTime)> {
+        let Self { routes, reports, .. } = self;
         let queues = entry_point.and_then(|point| routes.get(&point)).into_iter().flatten();
-        queues.filter(move |(_, time)| is_recent(*time, now)).filter_map(move |(queue, _)| {
-            let &(overload, end) = refusals.get(queue).filter(|(_, end)| now < *end)?;
-            Some(Refusal { overload, duration: end.duration_since(now) })
-        })
+        (queues.filter(move |(_, time)| is_recent(*time, now)))
+            .filter_map(move |(queue, _)| reports.get(queue).copied().filter(|(_, end)| now < *end))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use vatwork_types::overload::Cause;
+    use vatwork_types::overload::{Cause, Overload};
 
     use super::*;
     use crate::storage::encode;
@@ -179,13 +229,14 @@ mod tests {
         let refusal = Refusal { overload, duration: Duration::from_millis(100) };
         for (hash, queue, time_ms) in [(1, 1, 0), (2, 1, 5000), (3, 2, 9000), (4, 1, 10_000)] {
             let key = (create_entry_point(hash), QueueId(queue));
-            downstream.record_refusal(key, refusal, MonotonicTime(1000 * time_ms));
+            let report = Report { refusal, is_overloaded: true };
+            downstream.record_report(key, report, MonotonicTime(1000 * time_ms));
         }
         let list_durations_ms = |time_ms: u64| {
             [1, 2, 3, 4].map(|hash| {
                 let (entry_point, now) = (create_entry_point(hash), MonotonicTime(1000 * time_ms));
-                let refusals = downstream.iter_refusals(Some(entry_point), now);
-                refusals.map(|refusal| refusal.duration.as_millis()).sum::<u128>()
+                let reports = downstream.iter_reports(Some(entry_point), now);
+                reports.map(|(_, end)| end.duration_since(now).as_millis()).sum::<u128>()
             })
         };
         assert_eq!(list_durations_ms(10_020), [0, 30, 0, 30]);
@@ -202,14 +253,16 @@ mod tests {
             trace.entry_point.unwrap().hash
         });
         assert!(hashes[0] != 0 && hashes[1] == 0);
-        assert!(downstream.routes.is_empty() && downstream.refusals.is_empty());
+        assert!(downstream.routes.is_empty() && downstream.reports.is_empty());
     }
 
     #[test]
     fn trace_keeps_its_entry_point_and_reads_a_stored_trace_id() {
         let id = TraceId(u64::MAX);
-        let trace = Trace { id, entry_point: Some(create_entry_point(u32::MAX)) };
-        assert_eq!(postcard::from_bytes(&encode(&trace)), Ok(trace));
+        for is_late in [false, true] {
+            let trace = Trace { id, entry_point: Some(create_entry_point(u32::MAX)), is_late };
+            assert_eq!(postcard::from_bytes(&encode(&trace)), Ok(trace));
+        }
         assert_eq!(postcard::from_bytes(&encode(&id)), Ok(Trace::from(id)));
     }
 }

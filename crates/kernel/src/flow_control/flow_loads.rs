@@ -2,12 +2,12 @@
 //! spawns of all parents. A single one says too little: among thousands, each empties in its turn, however long it waits.
 //! All of this state is volatile. See `journal/design/admission.md`.
 
-use std::{hash::Hash, time::Duration};
+use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
-use vatwork_types::{MonotonicTime, ShardId, overload::MAX_QUEUE_DELAY};
+use vatwork_types::{MonotonicTime, ShardId, overload::MAX_QUEUE_DELAY, stall::StallDetector};
 
-use super::admission::QueueLoad;
+use super::admission::{Prediction, QueueLoad};
 use crate::channels::flows::Flow;
 
 pub struct LaneLoads<K> {
@@ -32,9 +32,13 @@ impl<K: Eq + Hash> LaneLoads<K> {
         *length
     }
 
-    pub fn remove_entry(&mut self, lane: K, now: MonotonicTime) {
+    pub fn record_late_entry(&mut self, now: MonotonicTime) {
+        self.load.detector.record_late_arrival(now);
+    }
+
+    pub fn remove_entry(&mut self, lane: K, now: MonotonicTime, stalls: &mut StallDetector) {
         self.withdraw_entry(lane);
-        self.load.record_departure(now);
+        self.load.record_departure(now, stalls);
     }
 
     /// Removes an entry of `lane` that has not been served.
@@ -55,8 +59,8 @@ impl<K: Eq + Hash> LaneLoads<K> {
         self.load.estimate_backlog() > MAX_QUEUE_DELAY / 2
     }
 
-    /// The wait of an entry behind `lane_length` others in its lane. `None` without an overload.
-    pub fn predict_delay(&self, lane_length: u64, now: MonotonicTime) -> Option<Duration> {
+    /// The wait of an entry behind `lane_length` others in its lane.
+    pub fn predict_delay(&self, lane_length: u64, now: MonotonicTime) -> Option<Prediction> {
         self.load.predict_delay(lane_length, now)
     }
 }
@@ -70,6 +74,12 @@ impl FlowLoads {
         self.0.entry(flow.peer).or_default().add_entries(flow, item_count, now);
     }
 
+    pub fn record_late_item(&mut self, flow: Flow, now: MonotonicTime) {
+        if let Some(flows) = self.0.get_mut(&flow.peer) {
+            flows.record_late_entry(now);
+        }
+    }
+
     /// `remaining_count` items of any class are left in the queue. A new leader counts all that it
     /// finds as foreground, so a background item is subtracted too if the count would exceed that.
     pub fn remove_item(
@@ -78,19 +88,20 @@ impl FlowLoads {
         is_foreground: bool,
         remaining_count: u64,
         now: MonotonicTime,
+        stalls: &mut StallDetector,
     ) {
         let Some(flows) = self.0.get_mut(&flow.peer) else { return };
         if flows.lengths.get(&flow).is_some_and(|length| is_foreground || *length > remaining_count)
         {
-            flows.remove_entry(flow, now);
+            flows.remove_entry(flow, now, stalls);
             if flows.load.is_expired(now) {
                 self.0.remove(&flow.peer);
             }
         }
     }
 
-    /// The wait of the next item of `flow`, if it has a queue and its channel is overloaded.
-    pub fn predict_delay(&self, flow: Flow, now: MonotonicTime) -> Option<Duration> {
+    /// The wait of the next item of `flow`, if it has a queue and its channel is overloaded or delayed.
+    pub fn predict_delay(&self, flow: Flow, now: MonotonicTime) -> Option<Prediction> {
         let flows = self.0.get(&flow.peer)?;
         flows.predict_delay(*flows.lengths.get(&flow)?, now)
     }

@@ -6,8 +6,8 @@ use std::hash::Hash;
 use vatwork_types::overload::Cause;
 
 use super::{
-    admission::{Admission, QueueState, Refusal, Verdict},
-    downstream::QueueId,
+    admission::{Admission, QueueState, Verdict},
+    downstream::{QueueId, Report},
 };
 use crate::{
     Kernel,
@@ -31,11 +31,16 @@ impl Kernel {
         lane_length: u64,
         message: &Message,
     ) {
-        // Admission has just seen the queues of a local session's message.
-        if self.find_local_sender(message.sender).is_some_and(|holder| holder.is_session()) {
-            return;
+        match self.find_local_sender(message.sender) {
+            // Admission has just seen the queues of a local session's message.
+            Some(holder) if holder.is_session() => return,
+            Some(_) => {}
+            None => self.record_remote_input(message),
         }
         let (target, now) = (Some(self.get_component_id(component)), self.now.monotonic);
+        if message.trace.is_late && message.retry.length == 0 {
+            self.admission.record_late_message(component, now);
+        }
         self.report_lanes(message, (Queue::Inbox(component), lane_length), |admission, length| {
             QueueState { target, ..admission.describe_queue(component, length, now) }
         });
@@ -50,12 +55,25 @@ impl Kernel {
 
     /// The component that `request` spawns waits for its first `start`.
     pub(crate) fn record_queued_spawn(&mut self, request: &Message) {
+        if self.find_local_sender(request.sender).is_none() {
+            self.record_remote_input(request);
+        }
         let now = self.now.monotonic;
         let lane_length = self.admission.spawns.add_entries(request.sender, 1, now);
+        if request.trace.is_late {
+            self.admission.spawns.record_late_entry(now);
+        }
         let parent = (!request.sender.holder.is_session()).then(|| request.sender.to_component());
         self.report_lanes(request, (Queue::Spawns, lane_length), |admission, length| {
             QueueState::from_delay(parent, admission.spawns.predict_delay(length, now))
         });
+    }
+
+    /// `message` has come from another shard. Retries are background work, and so no input.
+    fn record_remote_input(&mut self, message: &Message) {
+        if message.retry.length == 0 {
+            self.admission.stalls.record_input(self.now.monotonic);
+        }
     }
 
     /// The request at the head of `component`'s admin lane waits for a module. If it is a spawn, it leaves their
@@ -70,7 +88,8 @@ impl Kernel {
     /// The spawn of `component` by `parent` has left its admin lane.
     pub(crate) fn record_spawn_departure(&mut self, component: HolderId, parent: Sender) {
         if !self.admission.blocked_spawns.remove(&component) {
-            self.admission.spawns.remove_entry(parent, self.now.monotonic);
+            let Admission { spawns, stalls, .. } = &mut self.admission;
+            spawns.remove_entry(parent, self.now.monotonic, stalls);
         }
     }
 
@@ -78,6 +97,9 @@ impl Kernel {
     pub(crate) fn record_queued_item(&mut self, flow: Flow, message: Option<&Message>) {
         self.admission.flow_loads.add_items(flow, 1, self.now.monotonic);
         if let Some(message) = message {
+            if message.trace.is_late {
+                self.admission.flow_loads.record_late_item(flow, self.now.monotonic);
+            }
             let delay = self.admission.flow_loads.predict_delay(flow, self.now.monotonic);
             let state = QueueState::from_delay(message.target.get_component(), delay);
             self.report_queue(message, (Queue::Flow(flow), Some(message.sender)), &state);
@@ -93,7 +115,7 @@ impl Kernel {
         describe_lane: impl Fn(&Admission, u64) -> QueueState,
     ) {
         let own_state = describe_lane(&self.admission, lane_length);
-        if self.admission.decide(&own_state) == Verdict::Admit {
+        if self.judge_queue(&own_state).is_none() {
             return;
         }
         let is_common =
@@ -103,31 +125,38 @@ impl Kernel {
         }
     }
 
-    /// Returns whether admission refuses `state`, and then tells the entry point of `message`.
+    /// The refusal by a queue in `state`, or the one that it would make if its delay were an overload.
+    fn judge_queue(&self, state: &QueueState) -> Option<Report> {
+        let Verdict::Refuse(refusal) =
+            self.admission.decide(&QueueState { is_overloaded: true, ..*state })
+        else {
+            return None;
+        };
+        let is_overloaded = self.admission.decide(state) != Verdict::Admit;
+        Some(Report { refusal, is_overloaded })
+    }
+
+    /// Returns whether `state` has a report, and then gives it to the entry point of `message`.
     fn report_queue(
         &mut self,
         message: &Message,
         lane: (Queue, Option<Sender>),
         state: &QueueState,
     ) -> bool {
-        let Verdict::Refuse(Refusal { mut overload, duration }) = self.admission.decide(state)
-        else {
-            return false;
-        };
+        let Some(mut report) = self.judge_queue(state) else { return false };
         // The retries after an upgrade yield to other calls, so they refuse none.
         let Some(entry_point) = message.trace.entry_point.filter(|_| message.retry.length == 0)
         else {
             return true;
         };
         if !message.sender.holder.is_session() {
-            overload.cause = Cause::DownstreamQueue;
+            report.refusal.overload.cause = Cause::DownstreamQueue;
         }
-        let key = (entry_point, QueueId::new(self.shard, (lane, overload.cause)));
-        let refusal = Refusal { overload, duration };
+        let key = (entry_point, QueueId::new(self.shard, (lane, report.refusal.overload.cause)));
         if entry_point.shard == self.shard {
-            self.downstream.record_refusal(key, refusal, self.now.monotonic);
+            self.downstream.record_report(key, report, self.now.monotonic);
         } else {
-            self.channels.get_signals_mut(entry_point.shard).refusals.insert(key, refusal);
+            self.channels.get_signals_mut(entry_point.shard).refusals.insert(key, report);
         }
         true
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vatwork_types::{
+    ComponentId,
     overload::{Cause, Overload},
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
 };
@@ -25,6 +26,7 @@ use crate::{
 };
 
 const MIN_RETRY_DELAY_MS: u32 = 20;
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// A call that has waited this long can be refused without credit. The byte budget keeps a fast
 /// target below it, and one with a small share of the thread would need minutes to catch up.
 const MAX_INGRESS_DELAY: Duration = Duration::from_millis(500);
@@ -167,7 +169,8 @@ impl Kernel {
             _ => return Verdict::Admit,
         };
         let mut state;
-        if let Some(holder) = self.find_local_holder(target) {
+        let holder = self.find_local_holder(target);
+        if let Some(holder) = holder {
             let lane = self.select_message_lane(holder, message);
             let bounds = self.store.get(LaneKey(holder, lane));
             let lane_length = bounds.map_or(0, |bounds| count_foreground_messages(lane, bounds));
@@ -183,16 +186,39 @@ impl Kernel {
                 .map_or(0, |(byte_count, _)| byte_count);
         }
         state.byte_count += self.moves.held_queues.get_backlog(message.sender, target).byte_count;
-        let downstream = (self.downstream.iter_refusals(message.trace.entry_point, now))
-            .filter(|refusal| sheds_load || refusal.overload.cause != Cause::TargetQueue)
-            .max_by_key(|refusal| refusal.duration);
-        self.admission.decide(&QueueState {
+        let downstream = self.downstream.find_refusal(
+            (message.trace.entry_point, target),
+            || holder.map_or(0, |holder| self.admission.count_requests(holder)),
+            |refusal| sheds_load || refusal.overload.cause != Cause::TargetQueue,
+            now,
+        );
+        let verdict = self.admission.decide(&QueueState {
             target: Some(target),
             delay: state.delay + ingress_delay,
             is_overloaded: state.is_overloaded && sheds_load,
             downstream,
             byte_count: state.byte_count,
-        })
+        });
+        match verdict {
+            Verdict::Admit if message.reply.is_some() => {
+                self.downstream.pending_calls.record_call(target)
+            }
+            Verdict::Admit => {}
+            Verdict::Refuse(refusal) => self.record_refusal(target, refusal),
+        }
+        verdict
+    }
+
+    fn record_refusal(&mut self, target: ComponentId, Refusal { overload, duration }: Refusal) {
+        let now = self.now.monotonic;
+        if overload.cause != Cause::QueueBytes {
+            self.downstream.record_refusal(target, now);
+        }
+        if now >= self.admission.next_log_time {
+            self.admission.next_log_time = now + REFUSAL_LOG_INTERVAL;
+            let (shard, retry_after_ms) = (self.shard, duration.as_millis() as u64);
+            tracing::info!(%shard, %target, %overload, retry_after_ms, "refused a call for overload");
+        }
     }
 }
 

@@ -284,6 +284,12 @@ impl Kernel {
         };
         result.alarm.inspect(|renewal| self.cancel_alarm(session, *renewal));
         self.charge_result(session, &id, &result, -1);
+        if !self.downstream.pending_calls.is_empty()
+            && self.is_call(subscription)
+            && let Some(callee) = self.store.get_promise(promise).callee
+        {
+            self.downstream.pending_calls.record_answer(callee);
+        }
         let state = self.translate_outcome(session, &id, subscription);
         self.adjust_promise(promise, -1);
         if let Some(pending) = self.take_pending_reply(session, &id) {

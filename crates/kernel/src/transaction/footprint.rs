@@ -36,6 +36,11 @@ impl Footprint {
 }
 
 impl Transaction {
+    /// See [`Trace::is_late`](crate::flow_control::downstream::Trace::is_late).
+    pub fn mark_late(&mut self) {
+        self.trace.is_late = true;
+    }
+
     pub fn get_trace_id(&self) -> vatwork_types::TraceId {
         self.trace.id
     }

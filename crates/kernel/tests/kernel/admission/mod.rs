@@ -4,6 +4,7 @@ mod channels;
 mod gaps;
 mod load;
 mod overload;
+mod recovery;
 mod sequences;
 mod simulation;
 mod stalls;

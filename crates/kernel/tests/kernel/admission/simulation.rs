@@ -77,6 +77,8 @@ pub struct Simulation {
     pub late_arrival_probability: f64,
     /// The frames between shards are delivered only in every round whose number is a multiple of this.
     pub frame_interval_ms: u64,
+    /// It receives requests and frames, but gets no slice.
+    pub stopped_shard: Option<u32>,
     /// The deliveries of `work` that have finished.
     pub work_count: Rc<Cell<u64>>,
     pub worker_module: ModuleHash,
@@ -185,6 +187,7 @@ impl Simulation {
             loss_probability: 0.0,
             late_arrival_probability: 0.0,
             frame_interval_ms: 1,
+            stopped_shard: None,
             work_count,
             worker_module,
             new_connections,
@@ -271,7 +274,7 @@ impl Simulation {
             true => Default::default(),
             false => std::mem::take(&mut self.cluster.frames),
         };
-        self.cluster.run_round();
+        self.cluster.run_round_without(self.stopped_shard);
         let new_frames = std::mem::replace(&mut self.cluster.frames, held_frames);
         self.cluster.frames.extend(new_frames);
         for (id, responses) in std::mem::take(&mut self.cluster.responses) {

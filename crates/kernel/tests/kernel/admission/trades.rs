@@ -15,12 +15,12 @@ use super::{
 use crate::support::*;
 
 const DEADLINE_MS: u64 = 2000;
-const SHARD_COUNT: u32 = 4;
+pub const SHARD_COUNT: u32 = 4;
 const ACCOUNT_COUNT: usize = 40;
 
 /// What computes for longer than everything else.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Bottleneck {
+pub enum Bottleneck {
     Hub,
     /// The buyer of a third of the trades.
     Account,
@@ -152,7 +152,7 @@ fn register_hub(simulation: &mut Simulation, module: ModuleHash, is_slow: bool) 
 }
 
 /// Returns the trades, and calls to the hubs that start none.
-async fn deploy_exchange(simulation: &mut Simulation, bottleneck: Bottleneck) -> [Load; 2] {
+pub async fn deploy_exchange(simulation: &mut Simulation, bottleneck: Bottleneck) -> [Load; 2] {
     let contract = register_contract(simulation, bottleneck);
     let account = register_account(simulation);
     let hub = register_hub(simulation, contract, bottleneck == Bottleneck::Hub);
@@ -237,19 +237,26 @@ async fn admitted_trades_meet_their_deadline_behind_a_slow_hub() {
     check_threefold_overload(Bottleneck::Hub, Cause::TargetQueue, 0).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn admitted_trades_meet_their_deadline_at_a_hot_account() {
-    check_threefold_overload(Bottleneck::Account, Cause::DownstreamQueue, 0).await;
+macro_rules! define_hot_account_tests {
+    ($($name:ident: $seed:expr,)*) => {
+        /// The seeds divide the backlog differently among the hubs, the pending spawns and the account.
+        mod admitted_trades_meet_their_deadline_at_a_hot_account {
+            use super::*;
+            $(#[tokio::test(start_paused = true)]
+            async fn $name() {
+                check_threefold_overload(Bottleneck::Account, Cause::DownstreamQueue, $seed).await;
+            })*
+        }
+    };
 }
 
-// known issue: Other defects
-// trigger: Calls that spawn contracts suddenly overload one downstream component threefold
-// effect: [Refusals can start late](journal/bugs/late-refusals-at-hot-account.md). The called component then briefly refuses unrelated methods, and goodput dips.
-// avoid: Retry refused calls.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "goodput is below min_share=0.9")]
-async fn expected_failure_of_goodput_after_late_refusals_at_a_hot_account() {
-    check_threefold_overload(Bottleneck::Account, Cause::DownstreamQueue, 2).await;
+define_hot_account_tests! {
+    with_seed_0: 0,
+    with_seed_2: 2,
+    with_seed_6: 6,
+    with_seed_8: 8,
+    with_seed_13: 13,
+    with_seed_22: 22,
 }
 
 #[tokio::test(start_paused = true)]

@@ -278,8 +278,12 @@ impl Cluster {
     }
 
     pub fn run_round(&mut self) {
+        self.run_round_without(None);
+    }
+
+    pub fn run_round_without(&mut self, stopped_shard: Option<u32>) {
         std::mem::take(&mut self.frames).into_iter().for_each(|frame| self.deliver_frame(frame));
-        for shard in 1..=self.shard_count {
+        for shard in (1..=self.shard_count).filter(|shard| Some(*shard) != stopped_shard) {
             self.run_slice(shard);
             while self.commit_batch(shard) {}
         }
