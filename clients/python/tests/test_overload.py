@@ -70,6 +70,45 @@ def test_queue_in_the_client_is_kept_short_and_a_stall_refuses_nothing(offered_c
     assert max(delays_s[-1000:]) < 2 * MAX_QUEUE_DELAY_S
 
 
+@pytest.mark.parametrize(("slow_end_ms", "is_refused"), [(4800, False), (10_000, True)])
+def test_slow_link_refuses_only_after_two_seconds(slow_end_ms, is_refused):
+    """From 3 s on, a link that sends 10 messages in 10 ms sends 1."""
+    window = Windows(ClientBudget(), sheds_load=True).get_window(0, 1, "add")
+    queue, refusal_times_ms = deque(), []
+    for time_ms in range(0, 10_000, 10):
+        now = time_ms / 1000
+        try:
+            queue.extend(acquire_permit(window, now) for _ in range(6))
+        except errors.OverloadedError:
+            refusal_times_ms.append(time_ms)
+        for _ in range(min(1 if 3000 <= time_ms < slow_end_ms else 10, len(queue))):
+            permit = queue.popleft()
+            permit.report_attempt(now)
+            permit.release(is_answered=True)
+    assert [5000 <= time_ms < 5500 for time_ms in refusal_times_ms[:1]] == [True] * is_refused
+
+
+@pytest.mark.parametrize(("latency_ms", "max_time_ms"), [(2, 10), (10, 50), (50, 300), (95, 300)])
+def test_prompt_answers_remove_the_limit_within_300_ms(latency_ms, max_time_ms):
+    window = Windows(ClientBudget(), sheds_load=True).get_window(0, 1, "add")
+    permit = acquire_permit(window, 0)
+    permit.report_overload(0, errors.Overload("target_queue"), 1)
+    permit.release(is_answered=True)
+    queue, last_refusal_ms = deque(), 0
+    for time_ms in range(1, 1000):
+        now = time_ms / 1000
+        while queue and queue[0].entry_time <= (time_ms - latency_ms) / 1000:
+            queue[0].report_answer(now)
+            queue.popleft().release(is_answered=True)
+        # A burst shows whether a limit remains.
+        call_count = 5000 if time_ms == 500 else 2
+        try:
+            queue.extend(acquire_permit(window, now) for _ in range(call_count))
+        except errors.OverloadedError:
+            last_refusal_ms = time_ms
+    assert 1 <= last_refusal_ms <= max_time_ms
+
+
 def test_default_session_reaches_other_targets_beside_a_full_queue(cluster, client):
     names = [cluster.deploy_component("counter_v1") for _ in range(2)]
     with client.open_session(shard=client.find_shard(names[0])) as session:

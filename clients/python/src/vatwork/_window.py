@@ -94,7 +94,7 @@ class Window:
     growth_start_time: float = -math.inf
     reduced_limit: float = math.inf
     confirmed_limit: float = 0
-    """The highest limit that answers to messages since `growth_start_time` have shown to be safe."""
+    """The highest limit that messages since `growth_start_time` have shown to be safe."""
     min_latency_s: float = math.inf
     overload: Overload = CLIENT_OVERLOAD
 
@@ -210,7 +210,7 @@ class Permit:
         window.reduction_time = now
 
     def report_answer(self, now: float) -> None:
-        """The message has its result. One from before the last sign says nothing about the present."""
+        """The message has its result. That says nothing if it entered before the last sign."""
         window, latency_s = self.window, now - self.entry_time
         window.min_latency_s = min_latency_s = min(window.min_latency_s, latency_s)
         if window.reduction_time == -math.inf or self.entry_time <= window.growth_start_time:
