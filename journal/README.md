@@ -198,6 +198,7 @@ open bugs.
 
 - [Each abandoned HTTP call left a session](bugs/abandoned-calls-leak-sessions.md)
 - [Disconnected HTTP watches stayed pending](bugs/abandoned-http-watches.md)
+- [A failover of a move's source left a row in the destination](bugs/accepted-offer-outlasts-failover.md)
 - [The back-off of one second added up to minutes](bugs/accumulating-backoff.md)
 - [An acknowledged keyed call was refused, and a waiting repeat ran again](bugs/acknowledged-key-is-refused.md)
 - [Lost nodes kept acknowledging after one node was added](bugs/added-node-hides-lease-quorum.md)

@@ -11,6 +11,6 @@ Setting the tag's present module is still accepted, so a resent request succeeds
 
 Halting the release at its move was rejected: it would first have upgraded every component, and it needs the tag's earlier module in a stored row.
 
-**Test.** `tag_is_not_set_while_a_release_would_overwrite_it`.
+**Test.** `tag_is_not_set_while_a_release_would_overwrite_it`. Seen to fail with the fix disabled.
 
 **Cost.** After a halt, `tag set` needs `rollout abort` first. It reads the rollouts' rows. A release that 0.4 left unfinished can still overwrite a `tag set` of 0.4.

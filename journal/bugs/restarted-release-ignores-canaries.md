@@ -11,6 +11,7 @@ from that upgrade, it fills the first stages, and a rollback knows its previous 
 
 Refusing the start, as [after a halt](repeated-start-passes-halt.md), was rejected: aborting and starting again is how an option is changed, and an irreversible release would have had no way forward.
 
-**Test.** `repeated_release_observes_and_restores_the_canaries_of_an_aborted_one`.
+**Test.** `repeated_release_observes_and_restores_the_canaries_of_an_aborted_one`. Seen to fail with the fix disabled.
+`rollback_of_a_tag_restores_what_the_tags_other_rollouts_have_given_its_module` now restarts its first canary, so that it still covers a component that the second release does not adopt.
 
 **Cost.** A search lists the rollouts. A halt that `resume --force` has accepted halts the repetition again. A repetition that finds every component upgraded now soaks once.

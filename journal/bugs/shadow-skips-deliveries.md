@@ -9,6 +9,6 @@
 **Fix.** It produces `not_sampled` with the method's name, and the command fails if a method has no other sample. Failing at any such finding was rejected: one long delivery among thousands would fail every run, although
 a run compares only a sample anyway. Giving the old version more fuel was rejected too, because a sample cannot yield its shard's thread.
 
-**Test.** `shadow_run_reports_the_deliveries_that_it_cannot_compare`, and `releases/shadow_skips_deliveries` for the command.
+**Test.** `shadow_run_reports_the_deliveries_that_it_cannot_compare`, and `releases/shadow_skips_deliveries` for the command. The former was seen to fail with the fix disabled.
 
 **Cost.** A module with a method that always takes over 10⁶ fuel cannot pass `--shadow` while that method is in use.

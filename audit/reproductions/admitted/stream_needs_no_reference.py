@@ -5,7 +5,7 @@
 # avoid: Check each event's `module` or `component`.
 """A component that was given no reference must not affect another application's stream.
 
-By default it appends to `trades`, and a consumer reads the event. The control omits the append.
+It appends to `trades`, and a consumer reads the event. The control omits the append.
 """
 
 from support import IS_CONTROL, Cluster, build_module, run_reproduction

@@ -3,10 +3,12 @@
 //! Invariant: from the acceptance of an offer until its `Departure` or its `Cancellation`, the destination has a row in
 //! `accepted_offers`. A draining shard accepts no offer, and sends a `Withdrawal` for each row. The source answers with a
 //! `Cancellation`, which follows the `Departure` if the move has passed its commit point.
+//!
+//! A new leader of the source does not know its predecessor's offers, so any shard withdraws the rows that outlast a move.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use vatwork_types::{ComponentId, ShardId, inspect::PendingArrivals};
+use vatwork_types::{ComponentId, MonotonicTime, ShardId, inspect::PendingArrivals};
 
 use super::{MOVE_TASK, MoveSignal};
 use crate::{
@@ -17,19 +19,38 @@ use crate::{
     },
 };
 
+/// Exceeds the time from an acceptance until its source must have committed or aborted the move.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(60);
+
 impl Kernel {
+    pub(super) fn load_accepted_offers(&mut self) {
+        if !self.store.scan_prefix::<AcceptedOfferKey>(()).is_empty() {
+            self.restart_offer_timeout();
+        }
+    }
+
+    /// The rows that remain after [`OFFER_TIMEOUT`] without an offer are withdrawn.
+    pub(super) fn restart_offer_timeout(&mut self) {
+        let time = self.now.monotonic + OFFER_TIMEOUT;
+        self.moves.offer_expiry_time = Some(time);
+        self.wake_task_at(MOVE_TASK, time);
+    }
+
     /// This shard is draining. Repeating the call is harmless, and reaches the replacement of a lost source.
     pub(crate) fn schedule_withdrawals(&mut self) {
         self.moves.needs_withdrawals = true;
         self.wake_task(MOVE_TASK);
     }
 
-    pub(super) fn send_withdrawals(&mut self) {
-        if std::mem::take(&mut self.moves.needs_withdrawals) {
+    /// Returns when to call this again.
+    pub(super) fn send_withdrawals(&mut self) -> Option<MonotonicTime> {
+        let expiry_time = self.moves.offer_expiry_time.take_if(|time| *time <= self.now.monotonic);
+        if std::mem::take(&mut self.moves.needs_withdrawals) || expiry_time.is_some() {
             for (AcceptedOfferKey(source, component), ()) in self.store.scan_prefix(()) {
                 self.send_move_signal(source, component, MoveSignal::Withdrawal);
             }
         }
+        self.moves.offer_expiry_time
     }
 
     pub(super) fn receive_withdrawal(&mut self, destination: ShardId, component: ComponentId) {

@@ -60,6 +60,7 @@ impl Kernel {
             self.request_introduction(component);
             *self.store.get_slot(AcceptedOfferKey(source, component)) = Some(());
         }
+        self.restart_offer_timeout();
         self.send_move_signal(source, component, MoveSignal::OfferAnswer(id, answer));
     }
 

@@ -108,7 +108,7 @@ pub enum MoveSignal {
     Loss,
     /// From the replacement of a source: the rest of the image is lost.
     SourceLost,
-    /// From a draining destination: the source is to abort the move, if it still can.
+    /// From a destination that is draining or has waited too long: the source is to abort the move, if it still can.
     Withdrawal,
     /// To a destination: no earlier offer will lead to a `Departure`.
     Cancellation,
@@ -136,6 +136,8 @@ pub struct Moves {
     missing_outcomes: KeyRange,
     /// The components that begin no delivery.
     stopped: FxHashSet<HolderId>,
+    /// When to withdraw the acceptances that remain.
+    offer_expiry_time: Option<vatwork_types::MonotonicTime>,
     /// When this leader last finished an export.
     pub last_export_unix_us: Option<u64>,
 }
@@ -150,6 +152,7 @@ impl Kernel {
     pub(crate) fn load_moves(&mut self) {
         self.load_held_messages();
         self.load_images();
+        self.load_accepted_offers();
         self.load_missing_outcomes();
         for (component, route) in self.store.routes.iter() {
             if matches!(route.state, RouteState::Stopped | RouteState::InTransfer)
@@ -173,8 +176,8 @@ impl Kernel {
 
     pub(crate) fn run_move_step(&mut self) -> TaskState {
         self.abort_interrupted_moves();
-        self.send_withdrawals();
-        let review_time = self.advance_departures();
+        let expiry_time = self.send_withdrawals();
+        let review_time = self.advance_departures().into_iter().chain(expiry_time).min();
         match self.request_missing_outcomes() | self.release_held_messages() {
             true => TaskState::Ready,
             false => TaskState::from_deadline(review_time),

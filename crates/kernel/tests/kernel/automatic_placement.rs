@@ -187,6 +187,28 @@ fn read_pending_arrivals(client: &mut Client, shard: u32) -> PendingArrivals {
     }
 }
 
+#[test]
+fn accepted_offer_ends_after_a_failover_of_its_source() {
+    for restarted_shards in [&[2][..], &[2, 3]] {
+        let mut fixture = Fixture::new(3);
+        let service = fixture.spawn_service(Placement::Shard(2));
+        let client = &mut fixture.client;
+        let component = client.identify_owner(service.root);
+        client.run_until_idle();
+        // The source waits for the answer of shard 1 to its hold.
+        client.broken_links = [(1, 2)].into();
+        let now = client.now;
+        client.get_shard(2).kernel.start_unrequested_move(now, component, ShardId(3), 5 * SECOND);
+        client.run_for(SECOND / 2);
+        restarted_shards.iter().for_each(|shard| client.restart_leader(*shard));
+        client.broken_links.clear();
+        client.run_for(SECOND);
+        assert_eq!(read_pending_arrivals(client, 3).source_shards, [ShardId(2)].into());
+        client.run_for(70 * SECOND);
+        assert_eq!(client.audit_state().table_row_counts.get("accepted_offers"), None);
+    }
+}
+
 /// Only the destination learns of the drain, and it cannot reach the source at first.
 #[test]
 fn draining_shard_gets_no_component_once_it_expects_none() {
