@@ -13,7 +13,7 @@
 | The flag confirms only if no method is removed, as for [hidden types](hidden-types.md) | A pipeline that always passes it would still confirm. |
 | A field in the rollout's plan | Clients of 0.4 refuse a plan with an unknown field. One confirmation would also cover components whose records the operator has not seen refused. |
 
-**Test.** `undeclared_default_function_needs_a_migration_or_a_confirmation` now expects a refusal with the old flag, also for a suspended component.
+**Test.** `undeclared_default_function_needs_a_migration_or_a_confirmation` now expects a refusal with the old flag, also for a suspended component. Seen to fail with the fix disabled.
 The scripts in `state/` that confirmed a default pass the new flag.
 
 **Cost.** A component whose 0.3 module has such a default in a parameter cannot be upgraded by a rollout. It needs one `upgrade` to a module of a later SDK.

@@ -10,6 +10,6 @@ Reading the code showed a third case: a parameter that a rollback would always r
 **Fix.** Every schema and method is compared in reverse, with a budget of its own, so that no upgrade that was accepted becomes too complex. A removed receiver is irreversible whatever objects
 the component has now, because a rollout asks once for each pair of modules.
 
-**Test.** `change_that_only_a_rollback_refuses_is_irreversible`.
+**Test.** `change_that_only_a_rollback_refuses_is_irreversible`. Seen to fail with the fix disabled.
 
 **Cost.** One more comparison of each unchanged schema and of the interface, in each upgrade and each sample of `--shadow`.

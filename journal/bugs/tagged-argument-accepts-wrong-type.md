@@ -11,6 +11,6 @@
 
 The decoder is compiled into each module, so a module of an earlier SDK keeps the behaviour until it is rebuilt.
 
-**Test.** `value_inside_a_tagged_enum_must_have_its_own_type`.
+**Test.** `value_inside_a_tagged_enum_must_have_its_own_type`. Seen to fail with the fix disabled.
 
 **Cost.** None for an argument that equals its own encoding, as a Rust caller's does.
