@@ -14,6 +14,8 @@ pub const MIN_REFUSAL_DELAY: Duration = Duration::from_secs(2);
 pub const MAX_DELAY: Duration = Duration::from_secs(10);
 /// An accepted offer is remembered for this long.
 const ACCEPTANCE_LIFETIME: Duration = Duration::from_secs(10);
+/// So many offers of one source within [`MIN_REFUSAL_DELAY`] probably belong to a group.
+const MIN_GROUP_OFFER_COUNT: usize = 3;
 
 /// What a destination learns about an automatic move.
 #[derive(Clone, Copy, Debug)]
@@ -31,8 +33,8 @@ pub struct Arrivals {
     budget: Budget,
     /// The time that the next deferred source gets.
     next_turn_time: MonotonicTime,
-    /// The latest is first. Each has the time at which it is forgotten.
-    acceptances: VecDeque<(ComponentId, MonotonicTime)>,
+    /// The offers that were accepted, and when. The latest is first.
+    acceptances: VecDeque<(Offer, MonotonicTime)>,
 }
 
 impl Arrivals {
@@ -50,18 +52,29 @@ impl Arrivals {
             return Err(time.duration_since(now));
         }
         self.budget.charge_interval(now, interval);
-        self.acceptances.retain(|(_, expiry_time)| now < *expiry_time);
-        self.acceptances.push_front((offer.component, now + ACCEPTANCE_LIFETIME));
+        self.acceptances.retain(|(_, time)| now < *time + ACCEPTANCE_LIFETIME);
+        self.acceptances.push_front((offer, now));
         Ok(())
+    }
+
+    fn iter_offers(&self, now: MonotonicTime, max_age: Duration) -> impl Iterator<Item = &Offer> {
+        let entries = self.acceptances.iter().take_while(move |(_, time)| now < *time + max_age);
+        entries.map(|(offer, _)| offer)
     }
 
     /// Whether `component` is on its way here, or has just arrived.
     pub fn is_recently_accepted(&self, now: MonotonicTime, component: ComponentId) -> bool {
-        self.acceptances.iter().any(|entry| entry.0 == component && now < entry.1)
+        self.iter_offers(now, ACCEPTANCE_LIFETIME).any(|offer| offer.component == component)
     }
 
     /// `min_count` is at least 1.
     pub fn has_recent_acceptances(&self, now: MonotonicTime, min_count: usize) -> bool {
-        self.acceptances.get(min_count - 1).is_some_and(|(_, expiry_time)| now < *expiry_time)
+        self.iter_offers(now, ACCEPTANCE_LIFETIME).nth(min_count - 1).is_some()
+    }
+
+    /// Whether `source` seems to be sending a group.
+    pub fn is_receiving_group(&self, now: MonotonicTime, source: ShardId) -> bool {
+        let offers = self.iter_offers(now, MIN_REFUSAL_DELAY);
+        offers.filter(|offer| offer.source == source).count() >= MIN_GROUP_OFFER_COUNT
     }
 }

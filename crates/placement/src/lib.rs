@@ -13,7 +13,7 @@
 //! | `budget` | The share of a worker that moves may take. |
 //! | `queue` | The moves from this shard: their order, rate and timeout. |
 //! | `arrivals` | The moves to this shard: their rate. |
-//! | `policy` | Rounds, and the decisions that combine the others. |
+//! | `policy` | Rounds, offers, and reviews of the groups, which combine the others. |
 //!
 //! Two figures describe a shard. The *load* is the utilization of its worker, which includes other shards and stolen
 //! time. It only limits moves. The *CPU time* of its own components is what moves balance.

@@ -1,4 +1,6 @@
-//! Rounds, and the decisions that combine the other modules.
+//! Rounds, offers, and the moves of single components.
+
+mod groups;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -9,30 +11,25 @@ use crate::{
     arrivals::{Arrivals, MAX_DELAY, MIN_REFUSAL_DELAY, Offer},
     budget::get_move_interval,
     merging::Merger,
-    peers::{LoadReport, Peers, Usage, get_load_ceiling},
-    profile::{Member, Observation, Profile, iter_weights, sum_cpu, sum_rate},
+    peers::{LoadReport, Peers, get_load_ceiling},
+    profile::{Observation, Profile, iter_weights},
     queue::{Move, MoveQueue, MoveReason, Proposal},
     random::Random,
     sampler::{Contact, Peer, Sampler},
-    shedding::{self, GROWING_GROUP_PERCENT, MIN_NEW_MEMBER_COUNT, Shedder},
+    shedding::{GROWING_GROUP_PERCENT, Shedder},
 };
 
 /// The lengths vary, so that two components that talk rarely move toward each other at the same time.
 const MEAN_ROUND_DURATION: Duration = Duration::from_millis(500);
-const MEAN_GROUP_REVIEW_INTERVAL: Duration = Duration::from_secs(8);
 /// A further component gets a profile only when another's is removed.
 const MAX_PROFILE_COUNT: usize = 16_384;
 /// A profile is removed after this long without a sample. While there is no room for more, after a tenth of it.
 const PROFILE_LIFETIME: Duration = Duration::from_secs(900);
 /// The profiles that each round examines for removal.
 const REVIEW_COUNT: usize = 64;
-/// A group merges, or leaves while it grows, only if the members that can leave have this share of its messages.
-const MIN_LEAVING_SHARE: f32 = 0.75;
 /// A component's own proposal expires this long after the traffic that has caused it.
 const TRAFFIC_PROPOSAL_LIFETIME: Duration = Duration::from_secs(10);
 const GROUP_PROPOSAL_LIFETIME: Duration = Duration::from_secs(90);
-/// While components arrive, this separates the searches for a growing group.
-const GROWTH_REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// A shard that has had no round for this long reports no CPU time.
 const CPU_TIME_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -174,7 +171,7 @@ impl Policy {
         self.queue.record_start(now, proposal, get_move_interval(cost, view.get_load_percent()));
         self.peers.add_load(request.destination, proposal.cpu_percent);
         if request.is_for_group() {
-            self.group_review_time = now + MEAN_GROUP_REVIEW_INTERVAL;
+            self.group_review_time = now + groups::MEAN_GROUP_REVIEW_INTERVAL;
         }
         Some(request)
     }
@@ -259,16 +256,7 @@ impl Policy {
         components.into_iter().for_each(|component| self.update_proposal(now, component, view));
         self.review_profiles(now, view);
         self.shedder.record_load(now, view.get_load_percent());
-        if self.queue.has_group_move() {
-            return;
-        }
-        if self.group_review_time <= now {
-            self.review_groups(now, view);
-        } else if self.growth_review_time <= now
-            && self.arrivals.has_recent_acceptances(now, MIN_NEW_MEMBER_COUNT)
-        {
-            self.review_growth(now, view);
-        }
+        self.run_due_review(now, view);
     }
 
     /// Returns whether `component` has a profile.
@@ -375,24 +363,6 @@ impl Policy {
         self.queue.add_proposal(Proposal { request, priority, cpu_percent, expiry_time });
     }
 
-    fn propose_group(
-        &mut self,
-        now: MonotonicTime,
-        members: Vec<&Member>,
-        destination: ShardId,
-        reason: MoveReason,
-    ) {
-        for member in members {
-            self.add_proposal(
-                now,
-                member.component,
-                destination,
-                reason,
-                (member.message_rate, member.cpu_percent),
-            );
-        }
-    }
-
     fn review_profiles(&mut self, now: MonotonicTime, view: &mut impl ShardView) {
         let is_full = self.profiles.len() == MAX_PROFILE_COUNT;
         let lifetime = if is_full { PROFILE_LIFETIME / 10 } else { PROFILE_LIFETIME };
@@ -407,91 +377,5 @@ impl Policy {
         let components = Vec::from_iter(obsolete.map(|(component, _)| *component));
         self.review_cursor = profiles.next().map(|(component, _)| *component);
         components.into_iter().for_each(|component| self.remove_component(component));
-    }
-
-    fn review_groups(&mut self, now: MonotonicTime, view: &mut impl ShardView) {
-        self.group_review_time = now + self.random.draw_duration(MEAN_GROUP_REVIEW_INTERVAL);
-        let members = self.list_members(now, view);
-        self.merge_groups(now, &members, view);
-        self.shedder.record_cpu_time(&members);
-        if !self.queue.has_group_move() {
-            self.shed_members(now, MoveReason::Load, view, |policy, destination, view| {
-                let loads = (view.get_load_percent().into(), view.get_own_load_percent().into());
-                let can_leave = |member: &Member| policy.can_leave(now, member, view);
-                policy.shedder.select_members(now, &members, loads, destination, can_leave)
-            });
-        }
-    }
-
-    fn merge_groups(&mut self, now: MonotonicTime, members: &[Member], view: &mut impl ShardView) {
-        for (destination, members) in self.merger.review_groups(now, members) {
-            let members = self.select_leaving_members(now, members, view);
-            if self.has_room(now, destination, (members.len(), sum_cpu(&members)), view) {
-                self.propose_group(now, members, destination, MoveReason::GroupTraffic);
-            }
-        }
-    }
-
-    /// The members of `group` that can leave with it, or none if too much of it would stay.
-    fn select_leaving_members<'a>(
-        &self,
-        now: MonotonicTime,
-        mut group: Vec<&'a Member>,
-        view: &mut impl ShardView,
-    ) -> Vec<&'a Member> {
-        let message_rate = sum_rate(&group);
-        group.retain(|member| {
-            self.profiles[&member.component].can_leave_with_group(now)
-                && view.is_movable(member.component)
-        });
-        if sum_rate(&group) >= MIN_LEAVING_SHARE * message_rate { group } else { Vec::new() }
-    }
-
-    fn review_growth(&mut self, now: MonotonicTime, view: &mut impl ShardView) {
-        self.growth_review_time = now + GROWTH_REVIEW_INTERVAL;
-        let members = self.list_members(now, view);
-        self.merge_groups(now, &members, view);
-        if self.queue.has_group_move() {
-            return;
-        }
-        self.shed_members(now, MoveReason::GroupGrowth, view, |policy, destination, view| {
-            let load_percent = view.get_load_percent().into();
-            let group = shedding::select_growing_group(&members, load_percent, destination);
-            policy.select_leaving_members(now, group, view)
-        });
-    }
-
-    fn can_leave(&self, now: MonotonicTime, member: &Member, view: &mut impl ShardView) -> bool {
-        self.profiles[&member.component].can_leave(now) && view.is_movable(member.component)
-    }
-
-    /// `select_members` gets the usage of the least loaded shard.
-    fn shed_members<'a, V: ShardView>(
-        &mut self,
-        now: MonotonicTime,
-        reason: MoveReason,
-        view: &mut V,
-        select_members: impl FnOnce(&Self, Usage, &mut V) -> Vec<&'a Member>,
-    ) {
-        let shards = view.get_destinations().iter().copied().filter(|shard| *shard != self.shard);
-        let Some(destination) = self.peers.find_least_loaded(now, shards, &mut self.random) else {
-            return;
-        };
-        let usage = self.peers.estimate_usage(now, destination);
-        let members = select_members(self, usage, view);
-        if self.peers.has_recent_report(now, destination) {
-            self.propose_group(now, members, destination, reason);
-        } else if !members.is_empty() {
-            view.request_report(destination);
-        }
-    }
-
-    /// Also updates `cpu_percent`.
-    fn list_members(&mut self, now: MonotonicTime, view: &impl ShardView) -> Vec<Member> {
-        let members = Vec::from_iter(self.profiles.iter().map(|(&component, profile)| {
-            profile.to_member(now, component, view.get_cpu_percent(component))
-        }));
-        self.cpu_percent = members.iter().map(|member| member.cpu_percent).sum();
-        members
     }
 }

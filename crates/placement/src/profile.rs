@@ -2,13 +2,14 @@
 //!
 //! A round adds a *weight* of evidence, which is the number of distinct peers up to a small limit, and divides it among
 //! their shards by messages. So a burst counts for little. Weights decay with each round that has a sample, and slowly
-//! with time, so the evidence of a rarely used component also grows.
+//! with time, so the evidence of a rarely used component also grows. It is forgotten in an unusual silence, and follows
+//! a frequent peer that moves.
 //!
 //! Moves end under steady traffic for three reasons. A gain must exceed what chance explains. The required gain rises
 //! while the component's traffic stays the same. And the minimum stay doubles with each move in a series.
 //!
 //! A *group* is a set of local components that mostly talk to each other. Each takes the group that is most frequent
-//! among its local peers.
+//! among its local peers, and leaves it after [`MIN_STAY`] without one.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -34,11 +35,11 @@ const OUTBOUND_SIZE: f32 = 0.6;
 /// What remains of the earlier weights after a round with a sample.
 const DECAY: f32 = 31.0 / 32.0;
 /// Evidence also halves in a gap of this length between two rounds with a peer.
-const EVIDENCE_TIME_S: f32 = 120.0;
-/// A longer gap suggests that the traffic has ended, the more so the busier that was. At most `MAX_SILENT_WEIGHT_S`
-/// divided by the excess of the gap remains. So the traffic of a set-up neither attracts nor dilutes later evidence.
-const MAX_REGULAR_GAP: Duration = Duration::from_secs(2);
-const MAX_SILENT_WEIGHT_S: f32 = 240.0;
+const EVIDENCE_TIME_S: f32 = 300.0;
+/// A gap of more than this many usual ones suggests that the traffic has ended. The evidence then falls with the square
+/// of the gap. So the traffic of a set-up neither attracts nor dilutes later evidence.
+const MAX_REGULAR_GAP_RATIO: f32 = 6.0;
+const MIN_GAP_S: f32 = 0.5;
 /// If a round's local share is lower than the earlier one by more than this, the excess is the share of the local
 /// weight that is forgotten. So a rarely used component follows a change within a few rounds.
 const MAX_UNSURPRISING_DROP: f32 = 0.5;
@@ -46,7 +47,8 @@ const MAX_UNSURPRISING_DROP: f32 = 0.5;
 const MIN_CHANGE_SHARE: f32 = 0.2;
 
 /// A move must make this share of the component's messages local, beyond those that it makes remote. It rises from the
-/// start to the end within `SETTLING_TIME_S` of the last change, and starts higher with each move in a series.
+/// start to the end within `SETTLING_TIME_S` of the last change, and starts higher with each move in a series. Before
+/// the first move it rises by at most the destination's chance, or peers that are late to come together never would.
 const MIN_GAIN_SHARES: Range<f32> = 0.1..0.35;
 const SETTLING_TIME_S: f32 = 240.0;
 const SETTLING_TIME_PER_MOVE_S: f32 = 60.0;
@@ -54,13 +56,17 @@ const SETTLING_TIME_PER_MOVE_S: f32 = 60.0;
 const MIN_DEVIATION_COUNT: f32 = 2.5;
 /// No destination's chance counts as lower. So a component that talks to many shards waits until its peers have come
 /// together, instead of following each one.
-const MIN_CHANCE: f32 = 0.1;
+const MIN_CHANCE: f32 = 0.15;
 /// The destination needs more contacts than this, after decay. A *contact* is one peer in one round. So it takes four
 /// rounds with one peer, or two with several: one burst predicts no other.
 const MIN_CONTACT_COUNT: f32 = 3.0;
 const MAX_ROUND_CONTACT_COUNT: f32 = 2.0;
+/// A component without a peer for this long counts as settled.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A component that no shard has attracted for this long counts as settled.
 const ATTRACTION_TIMEOUT: Duration = Duration::from_secs(60);
+/// Less evidence does not show that its peers are elsewhere.
+const MIN_LOSS_WEIGHT: f32 = 16.0;
 /// The time constant of the message rate.
 const RATE_TIME_S: f32 = 10.0;
 
@@ -78,11 +84,15 @@ pub struct Profile {
     /// Of its last round, and of its last round with a peer.
     pub last_time: MonotonicTime,
     contact_time: MonotonicTime,
+    /// The usual time between two rounds with a peer.
+    mean_gap_s: f32,
     /// The messages per second that its location affects, until `last_time`.
     message_rate: f32,
     total_weight: f32,
     local_weight: f32,
     remote_weights: TopCounts<ShardId, 4>,
+    /// The most frequent peers, each with its last known shard. `None` is a session.
+    peer_weights: TopCounts<(Option<ComponentId>, ShardId), 3>,
     /// A peer of its last round that runs in the heaviest of `remote_weights`. Those of earlier rounds may have left.
     attracting_peer: Option<ComponentId>,
     serial_number: u32,
@@ -108,8 +118,10 @@ pub struct Member {
     pub cpu_percent: f32,
     /// Its own traffic is unlikely to move it.
     pub is_settled: bool,
-    /// An automatic move has just brought it here.
-    pub is_new: bool,
+    /// The length of its series of moves, if the last one has just brought it here. Otherwise 0.
+    pub new_series_length: u8,
+    /// A move has brought it here, and hardly any of its peers is here now.
+    pub has_lost_peers: bool,
     pub message_rate: f32,
     pub weight: f32,
     /// The share of its messages that would become remote if it left alone.
@@ -161,10 +173,12 @@ impl Profile {
             change_time: now,
             last_time: now,
             contact_time: now,
+            mean_gap_s: MIN_STAY.as_secs_f32(),
             message_rate: 0.0,
             total_weight: 0.0,
             local_weight: 0.0,
             remote_weights: TopCounts::new(shard),
+            peer_weights: TopCounts::new((None, shard)),
             attracting_peer: None,
             serial_number,
             group_weights: TopCounts::new((serial_number, now)),
@@ -186,6 +200,7 @@ impl Profile {
             return;
         }
         self.record_contact(now);
+        observations.iter().for_each(|observation| self.follow_peer(shard, observation));
         let local = observations.iter().filter(|observation| observation.shard == shard);
         let local_weight: f32 = local.map(|observation| observation.weight).sum();
         let total_weight: f32 = observations.iter().map(|observation| observation.weight).sum();
@@ -194,6 +209,11 @@ impl Profile {
         self.total_weight += total_weight;
         let mut shard_weights = BTreeMap::<_, (f32, f32)>::new();
         for observation in observations {
+            self.peer_weights.add_weight(
+                (observation.peer, observation.shard),
+                observation.weight,
+                1.0,
+            );
             if let Some(group) = observation.group {
                 if self.group_expiry_time <= now {
                     let weight = self.group_weights.get_heaviest().weight;
@@ -223,15 +243,40 @@ impl Profile {
 
     /// Ages the evidence by the time since the previous round with a peer.
     fn record_contact(&mut self, now: MonotonicTime) {
-        let gap = now.duration_since(self.contact_time);
-        let silent_s = gap.saturating_sub(MAX_REGULAR_GAP).as_secs_f32();
-        let loss = gap.as_secs_f32() / EVIDENCE_TIME_S
-            + silent_s * self.total_weight / MAX_SILENT_WEIGHT_S;
-        self.scale_weights(1.0 / (1.0 + loss));
-        if gap >= MIN_STAY {
+        let gap_s = now.duration_since(self.contact_time).as_secs_f32();
+        let silence_factor = (gap_s / (MAX_REGULAR_GAP_RATIO * self.mean_gap_s)).max(1.0);
+        self.scale_weights(1.0 / (silence_factor.powi(2) + gap_s / EVIDENCE_TIME_S));
+        if silence_factor > 2.0 {
             self.change_time = now;
         }
+        let mean_gap_s = self.mean_gap_s + (gap_s - self.mean_gap_s) / 4.0;
+        self.mean_gap_s = mean_gap_s.clamp(MIN_GAP_S, 2.0 * self.mean_gap_s);
         self.contact_time = now;
+    }
+
+    /// If the peer of `observation` has moved, its weight counts for its new shard.
+    fn follow_peer(&mut self, shard: ShardId, observation: &Observation) {
+        let has_moved =
+            |(peer, peer_shard)| peer == observation.peer && peer_shard != observation.shard;
+        let Some(Entry { key, weight, count }) = self.peer_weights.find_entry(has_moved) else {
+            return;
+        };
+        self.peer_weights.subtract_weight(key, weight);
+        self.peer_weights.add_weight((observation.peer, observation.shard), weight, count);
+        if key.1 == shard {
+            self.local_weight = (self.local_weight - weight).max(0.0);
+        } else {
+            self.remote_weights.subtract_weight(key.1, weight);
+        }
+        if observation.shard == shard {
+            self.local_weight += weight;
+            observation
+                .group
+                .into_iter()
+                .for_each(|group| self.group_weights.add_weight(group, weight, count));
+        } else {
+            self.remote_weights.add_weight(observation.shard, weight, count);
+        }
     }
 
     fn decay_weights(&mut self, round_local_share: f32) {
@@ -251,6 +296,7 @@ impl Profile {
         self.local_weight *= factor;
         self.group_weights.scale_weights(factor);
         self.remote_weights.scale_weights(factor);
+        self.peer_weights.scale_weights(factor);
     }
 
     pub fn record_failed_move(&mut self, now: MonotonicTime) {
@@ -303,13 +349,19 @@ impl Profile {
             group: self.group_weights.get_heaviest().key,
             cpu_percent,
             is_settled: self.total_weight <= 2.0 * self.local_weight + 1.0
-                || self.contact_time + MAX_REGULAR_GAP <= now
+                || self.contact_time + SILENCE_TIMEOUT <= now
                 || self.change_time + ATTRACTION_TIMEOUT <= now,
-            is_new: self.series_length > 0 && now < self.stay_end,
+            new_series_length: if now < self.stay_end { self.series_length } else { 0 },
+            has_lost_peers: self.series_length > 0
+                && self.can_leave(now)
+                && self.total_weight > MIN_LOSS_WEIGHT
+                && self.get_share(self.local_weight) < MIN_GAIN_SHARES.start,
             message_rate: self.get_message_rate(now),
             weight: self.total_weight,
             local_share: self.get_share(self.local_weight),
-            cut_share: self.get_share(self.local_weight - self.group_weights.get_heaviest().weight),
+            cut_share: self
+                .get_share(self.local_weight - self.group_weights.get_heaviest().weight)
+                .max(0.0),
             scattered_share: self.get_share(self.total_weight - self.local_weight - remote_weight),
             remote_share: is_current.then(|| (shard, self.get_share(remote_weight))),
         }
@@ -326,8 +378,10 @@ impl Profile {
         let settled_s = self.last_time.duration_since(self.change_time).as_secs_f32()
             + SETTLING_TIME_PER_MOVE_S * f32::from(self.series_length.saturating_sub(1));
         let Range { start, end } = MIN_GAIN_SHARES;
-        let min_share = start + (end - start) * (settled_s / SETTLING_TIME_S).min(1.0);
-        let deviation = (self.total_weight * get_chance(shard).max(MIN_CHANCE)).sqrt();
+        let chance = get_chance(shard);
+        let max_rise = if self.series_length == 0 { chance.min(end - start) } else { end - start };
+        let min_share = start + max_rise * (settled_s / SETTLING_TIME_S).min(1.0);
+        let deviation = (self.total_weight * chance.max(MIN_CHANCE)).sqrt();
         let gain = weight - self.local_weight;
         (gain > min_share * self.total_weight + MIN_DEVIATION_COUNT * deviation)
             .then(|| (shard, peer, self.get_share(gain)))

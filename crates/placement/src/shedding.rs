@@ -20,6 +20,8 @@ const MAX_CPU_RATIO: f32 = 0.6;
 /// Groups take at most this share of the difference between two shards. It is above a half, because what stays may be
 /// the smaller part. The difference still shrinks by half.
 const MAX_SHED_SHARE: f32 = 0.75;
+/// They must lower the greater of the two CPU times by this much.
+const MIN_GAIN_PERCENT: f32 = 1.5;
 /// A group stays if more than this share of its messages would become remote.
 const MAX_CUT_SHARE: f32 = 0.125;
 /// The CPU time that each move must shed. It repays 12 ms within five minutes.
@@ -33,9 +35,11 @@ const RELIEVED_PERCENT: u8 = 65;
 /// The CPU time that one message per second adds to a shard when it becomes remote.
 const REMOTE_MESSAGE_PERCENT: f32 = 0.003;
 
-/// A group is *growing* if at least this many members, and most of them, have just arrived.
+/// A group is *growing* if at least this many members have just arrived, or one has lost the peers that it came for, and [`MIN_SCATTERED_SHARE`] of its messages
+/// are with peers in many shards, which will follow them.
 pub const MIN_NEW_MEMBER_COUNT: usize = 2;
-const MIN_GROWING_REMOTE_SHARE: f32 = 0.25;
+const MIN_SCATTERED_SHARE: f32 = 0.25;
+/// A larger group leaves only by its measured CPU time.
 const MAX_GROWING_SIZE: usize = 64;
 /// The least CPU time that a growing group is expected to reach.
 pub const GROWING_GROUP_PERCENT: f32 = 3.0;
@@ -115,10 +119,31 @@ fn list_settled_groups(members: &[Member]) -> Vec<Vec<&Member>> {
     collect_groups(members).into_values().filter(|group| is_settled(group)).collect()
 }
 
+/// The messages per second of `group` that `get_share` selects from each member.
+fn sum_share(group: &[&Member], get_share: impl Fn(&Member) -> f32) -> f32 {
+    group.iter().map(|member| get_share(member) * member.message_rate).sum()
+}
+
+fn count_new_members(group: &[&Member]) -> usize {
+    group.iter().filter(|member| member.new_series_length > 0).count()
+}
+
 fn is_growing(group: &[&Member]) -> bool {
-    let remote_rates = group.iter().map(|member| member.scattered_share * member.message_rate);
-    group.iter().filter(|member| member.is_new).count() >= MIN_NEW_MEMBER_COUNT
-        && remote_rates.sum::<f32>() > MIN_GROWING_REMOTE_SHARE * sum_rate(group)
+    (count_new_members(group) >= MIN_NEW_MEMBER_COUNT
+        || group.iter().any(|member| member.has_lost_peers))
+        && sum_share(group, |member| member.scattered_share) > MIN_SCATTERED_SHARE * sum_rate(group)
+}
+
+/// Whether the growing `group` can move ahead of the peers that will follow it. A part of a larger set must not, or its
+/// parts would go to different shards: one that is linked to other local groups, one that another shard attracts, and
+/// one that is still arriving from its last shard.
+fn is_independent(group: &[&Member]) -> bool {
+    let first_count = group.iter().filter(|member| member.new_series_length == 1).count();
+    let scattered_rate = sum_share(group, |member| member.scattered_share);
+    group.len() <= MAX_GROWING_SIZE
+        && 2 * first_count >= count_new_members(group)
+        && sum_share(group, |member| member.cut_share) <= MAX_CUT_SHARE * sum_rate(group)
+        && 1.5 * scattered_rate > sum_share(group, |member| 1.0 - member.local_share)
 }
 
 /// Returns the smallest growing group, if `destination` has much less CPU time than the groups that would stay.
@@ -128,7 +153,8 @@ pub fn select_growing_group(
     destination: Usage,
 ) -> Vec<&Member> {
     let mut groups = Vec::from_iter(collect_groups(members).into_values());
-    let growing = groups.iter().enumerate().filter(|(_, group)| is_growing(group));
+    let growing =
+        groups.iter().enumerate().filter(|(_, group)| is_growing(group) && is_independent(group));
     let Some((index, _)) = growing.min_by_key(|(_, group)| group.len()) else { return Vec::new() };
     let group = groups.swap_remove(index);
     let estimate_cpu = |group: &Vec<&Member>| match is_settled(group) {
@@ -137,8 +163,7 @@ pub fn select_growing_group(
         false => 0.0,
     };
     let staying_percent: f32 = groups.iter().map(estimate_cpu).sum();
-    let is_better = group.len() <= MAX_GROWING_SIZE
-        && staying_percent >= GROWING_GROUP_PERCENT
+    let is_better = staying_percent >= GROWING_GROUP_PERCENT
         && destination.cpu_percent < MAX_CPU_RATIO * staying_percent
         && destination.load_percent < load_percent.min(MAX_ACCEPTING_PERCENT);
     if is_better { group } else { Vec::new() }
@@ -178,7 +203,8 @@ fn select_groups(
     room_percent: f32,
     mut can_leave: impl FnMut(&Member) -> bool,
 ) -> Vec<&Member> {
-    let even_percent = room_percent.min(difference_percent / 2.0);
+    let available_percent = groups.iter().map(|group| sum_cpu(group)).sum();
+    let even_percent = room_percent.min(difference_percent / 2.0).min(available_percent);
     let mut groups = Vec::from_iter(groups.into_iter().map(|members| (sum_cpu(&members), members)));
     groups
         .retain(|(cpu_percent, members)| *cpu_percent >= MIN_MEMBER_PERCENT * members.len() as f32);
@@ -209,5 +235,10 @@ fn select_groups(
             break;
         }
     }
-    if shed_percent < 0.25 * even_percent { Vec::new() } else { selected }
+    let gain_percent = shed_percent.min(difference_percent - shed_percent);
+    if shed_percent < 0.25 * even_percent || gain_percent < MIN_GAIN_PERCENT {
+        Vec::new()
+    } else {
+        selected
+    }
 }

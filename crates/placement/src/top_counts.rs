@@ -30,6 +30,19 @@ impl<K: Copy + PartialEq, const N: usize> TopCounts<K, N> {
         }
     }
 
+    /// Removes up to `weight` from `key`.
+    pub fn subtract_weight(&mut self, key: K, weight: f32) {
+        let Some(entry) = self.0.iter_mut().find(|entry| entry.key == key) else { return };
+        let weight = weight.min(entry.weight);
+        entry.count *= 1.0 - weight / entry.weight.max(f32::MIN_POSITIVE);
+        entry.weight -= weight;
+        self.0.sort_by(|left, right| right.weight.total_cmp(&left.weight));
+    }
+
+    pub fn find_entry(&self, is_match: impl Fn(K) -> bool) -> Option<Entry<K>> {
+        self.0.iter().find(|entry| entry.weight > 0.0 && is_match(entry.key)).copied()
+    }
+
     pub fn scale_weights(&mut self, factor: f32) {
         for entry in &mut self.0 {
             entry.weight *= factor;

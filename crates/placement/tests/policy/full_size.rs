@@ -98,3 +98,31 @@ impl Run {
         )
     }
 }
+
+#[test]
+fn markets_converge_with_one_move_for_each_component_in_distinct_shards() {
+    for seed in [1, 4, 8] {
+        let run = Run::new(seed, 0.1, 120);
+        let figures = format!("seed={seed} {}", run.describe_figures());
+        // Only the registries have steady traffic with the hub.
+        assert!(run.setup_move_count <= MARKET_COUNT as u32, "{figures}");
+        assert!(run.count_moves() <= 6600, "{figures}");
+        assert!(run.steps.last().unwrap().get_local_message_share() >= 0.93, "{figures}");
+        assert_eq!(run.count_occupied_shards(), MARKET_COUNT + 1, "{figures}");
+        // Arrivals and departures may each take 15% of a worker, and a worker has up to two shards.
+        assert!(run.steps.iter().all(|step| step.max_worker_move_count <= 30), "{figures}");
+    }
+}
+
+/// The retries of an upgrade are not sampled, so the policy sees only their CPU time.
+#[test]
+fn storm_of_an_upgrade_sheds_nothing() {
+    let mut run = Run::new(6, 0.1, 90);
+    run.cluster.delivery_us *= 2.0;
+    run.cluster.components[0].extra_delivery_us = 400.0;
+    let storm = run.cluster.run_traffic(&run.traffic, 15);
+    run.cluster.delivery_us /= 2.0;
+    run.cluster.components[0].extra_delivery_us = 0.0;
+    let recovery = run.cluster.run_traffic(&run.traffic, 30);
+    assert_eq!([storm.shed_count, recovery.shed_count], [0, 0]);
+}

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod full_size;
+mod spare_time;
 mod survey;
 mod traffic;
 

@@ -77,7 +77,7 @@ impl Settlement {
 pub enum SetupPhase {
     /// The hub subscribes to each contract, and lists each account in its registry.
     Creation,
-    /// Each account subscribes to the hub and to each contract of its market, 40 times in all to each kind.
+    /// The hub lists each account in a second registry. Each account subscribes to the hub and to each contract of its market, 40 times in all to each kind.
     Approval,
     /// The hub sends two batches of permits to each account.
     Permits,
@@ -120,7 +120,9 @@ impl Traffic for Setup<'_> {
                 operation.messages.push((0, settlement.get_registry(market)))
             }
             (SetupPhase::Approval, true) => {
-                operation.messages.push((0, member));
+                let foreign_registry =
+                    settlement.get_registry((market + 1) % settlement.market_count);
+                operation.messages.extend([(0, foreign_registry), (0, member)]);
                 for index in 0..CONTRACTS_PER_MARKET {
                     let contract = settlement.get_contract(market, index);
                     operation.messages.extend([(member, 0), (member, contract)]);
