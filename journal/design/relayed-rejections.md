@@ -48,6 +48,22 @@ The harness charges nothing for a frame or a commit, so no earlier test noticed.
 
 That test fails on the old code, and so does the one for foreground traffic, with 102 queued notifications in its fourth round. The test with an unreachable host passes on both: it guards the new receipts.
 
+## Result on real nodes
+
+32 nodes on a quiet 32-core machine: `settlement --scale 0.6 --rate 10000 --duration 10 --settle 90 --seed 11 --hub-placement dedicated`, which has 120,000 waiters. The builds alternated, and the checker passed in each run.
+
+| | `83cccd51` | With this change |
+|---|---|---|
+| Waiters resubscribed, s | 4.18; 4.09; 4.26 | 3.94; 3.88; 3.92 |
+| Packets for each message, over the measured period | 2.23; 2.37; 2.24 | 2.02; 1.88; 1.95 |
+| Trades' worst 1 s p99 in the upgrade, ms | 36; 31; 32 | 24; 33; 30 |
+
+**The gain is 6% of the storm, and none is established for the trades.** The benchmark's accounts subscribe about 64 at a time, so a page should span fewer markets than in the harness.
+
+On 80 machines, together with the new placement and choice of leaders, two storms after moves took 7.1 and 7.9 s. The busiest market's worker rose from 37 to 63%, and from 35 to 62%.
+With all trades across markets, a storm took 10.4 s while moves went on, and 5.5 s with placement off. Each run has its hub on another machine.
+**The rest of that difference is not explained.** Within one storm the hub served 24,000 and later 54,000 retries a second, with nearly the same CPU time and packets.
+
 ## Costs
 
 - After moves, the hub aims at a queue of one burst of retries instead of 192. Its ordered timer can pull that many into the foreground.
@@ -69,4 +85,7 @@ We found no safe change worth more than 2%, and made none.
 
 Compiling the hub's 421 KB of code takes 1.4 s of CPU time on the local machine. It already uses both cores of another node, and its largest function is 3.5% of the code. `vatwork upload` before the upgrade removes that wait.
 
-What remains needs a different design: resolvers in packed rows, which would save about 11%, or compilation divided among nodes. [The profile-guided build](delivery-cost.md#profile-guided-optimization), which these runs did not use, gains 15 to 29%.
+**A compaction slows the hub despite its low priority.** In those four runs, one took 30 to 65% of a core for 1 to 3 s of the storm. Steal time mostly rose meanwhile, the worker ran for about 55% instead of 70%, and it served about 30% fewer retries.
+Postponing compactions while background work saturates a worker should therefore save 5 to 12%. It was not built: it needs a bound on level 0, and only those machines can show its gain.
+
+What else remains needs a different design: resolvers in packed rows, which would save about 11%, or compilation divided among nodes. [The profile-guided build](delivery-cost.md#profile-guided-optimization), which these runs did not use, gains 15 to 29%.
