@@ -241,3 +241,16 @@ fn moves_that_wait_for_an_unavailable_shard_do_not_stop_the_others() {
     assert!(market.move_members(&[member], MARKET_SHARD) < 10 * ROUND_TIME);
     assert!(request_ids.iter().all(|id| market.client.find_final_response(*id).is_none()));
 }
+
+#[test]
+fn export_reads_the_counts_of_adjacent_objects_with_a_scan() {
+    let mut market = Market::new(3);
+    let accounts = market.spawn_accounts([MARKET_SHARD]);
+    market.client.get_shard(MARKET_SHARD).kernel.release_caches();
+    let initial_ns = market.client.get_shard(MARKET_SHARD).kernel.get_estimated_work_ns();
+    market.move_members(&accounts, 3);
+    let work_ns = market.client.get_shard(MARKET_SHARD).kernel.get_estimated_work_ns() - initial_ns;
+    println!("work_ns={work_ns}");
+    // A point read is estimated at 4,000 ns.
+    assert!(work_ns < IMPORT_COUNT * 8000, "work_ns={work_ns}");
+}
