@@ -152,6 +152,17 @@ mod tests {
     }
 
     #[test]
+    fn export_holds_the_other_exports_and_no_task_of_its_tree() {
+        let (mut windows, owners) = (WriteWindows::default(), Owners::default());
+        let [delivery, other_delivery] = [1, 2].map(create_task);
+        let [export, other_export] =
+            [delivery, other_delivery].map(|task| Task { kind: TaskKind::ImageExport, ..task });
+        assert!(windows.add_bytes((export, &[]), windows.bulk_window.get_byte_count(), 1));
+        assert!(windows.hold_task(other_export, &owners));
+        assert!(!windows.hold_task(delivery, &owners));
+    }
+
+    #[test]
     fn overdraft_pauses_its_tree_only_if_another_has_written_meanwhile() {
         for is_contended in [false, true] {
             let (mut windows, [writer, bystander]) =

@@ -101,34 +101,44 @@ impl Market {
         }
     }
 
-    /// The deliveries of the market's shard in a second of its worker, until `condition` holds. A round takes the
-    /// estimated time of its work, and at least that of a full turn.
-    fn measure_service_rate(&mut self, mut condition: impl FnMut(&mut Cluster) -> bool) -> f64 {
+    /// The lowest rate of deliveries of the market's shard in any `window_length` rounds, until `condition` holds. A
+    /// round takes the estimated time of its work, and at least that of a full turn.
+    fn measure_service_rate(
+        &mut self,
+        window_length: usize,
+        mut condition: impl FnMut(&mut Cluster) -> bool,
+    ) -> f64 {
         let read_work_ns =
             |cluster: &mut Cluster| cluster.get_shard(MARKET_SHARD).kernel.get_estimated_work_ns();
-        let initial_count = self.client.get_statistics(MARKET_SHARD).message_count;
+        let read_count = |cluster: &Cluster| cluster.get_statistics(MARKET_SHARD).message_count;
+        let mut totals = vec![(read_count(&self.client), Duration::ZERO)];
         let (mut work_ns, mut duration) = (read_work_ns(&mut self.client), Duration::ZERO);
         self.client.run_until(|cluster| {
             let previous_ns = std::mem::replace(&mut work_ns, read_work_ns(cluster));
             duration +=
                 Duration::from_nanos(work_ns - previous_ns).max(SliceBudget::TURN.foreground);
+            totals.push((read_count(cluster), duration));
             condition(cluster)
         });
-        let message_count = self.client.get_statistics(MARKET_SHARD).message_count - initial_count;
-        message_count as f64 / duration.as_secs_f64()
+        let rates = totals.windows(totals.len().min(window_length + 1)).map(|window| {
+            let (first, last) = (window[0], window[window.len() - 1]);
+            (last.0 - first.0) as f64 / (last.1 - first.1).as_secs_f64()
+        });
+        rates.min_by(f64::total_cmp).unwrap()
     }
 
     /// Asserts that one busy member keeps most of its service rate during the work that `start_burst` causes.
     #[track_caller]
     fn assert_service_rate<Condition: FnMut(&mut Cluster) -> bool>(
         &mut self,
+        window_length: usize,
         start_burst: impl FnOnce(&mut Client) -> Condition,
     ) {
         self.start_loops(1);
         let end = self.client.now.monotonic + 5 * ROUND_TIME;
-        let quiet_rate = self.measure_service_rate(|cluster| cluster.now.monotonic >= end);
+        let quiet_rate = self.measure_service_rate(window_length, |cluster| cluster.now.monotonic >= end);
         let condition = start_burst(&mut self.client);
-        let ratio = self.measure_service_rate(condition) / quiet_rate;
+        let ratio = self.measure_service_rate(window_length, condition) / quiet_rate;
         println!("ratio={ratio:.2}");
         assert!(ratio >= MIN_SERVICE_RATIO, "ratio={ratio:.2} quiet_rate={quiet_rate:.0}");
     }
@@ -150,7 +160,7 @@ fn submit_moves(client: &mut Client, members: &[Member], shards: Range<u32>) -> 
 fn assert_service_rate_during_moves(source_shards: Vec<u32>, destination_shards: Range<u32>) {
     let mut market = Market::new(18);
     let (accounts, mut request_ids) = (market.spawn_accounts(source_shards), Vec::new());
-    market.assert_service_rate(|client| {
+    market.assert_service_rate(3, |client| {
         request_ids = submit_moves(client, &accounts, destination_shards);
         let request_ids = request_ids.clone();
         move |cluster| request_ids.iter().all(|id| cluster.find_final_response(*id).is_some())
@@ -180,7 +190,8 @@ fn busy_component_keeps_its_service_rate_during_a_termination_whose_waiters_have
     }
     market.move_members(&waiters, MARKET_SHARD);
     market.client.run_until_idle();
-    market.assert_service_rate(|client| {
+    // The waiters' handlers have shares of their own, so a few rounds can belong to them.
+    market.assert_service_rate(30, |client| {
         let arguments = TerminateArguments { reason: "test".into() };
         client.submit_command(create_call(contract.admin, TERMINATE, arguments));
         |cluster| cluster.get_statistics(MARKET_SHARD).notification_count == WAITER_COUNT as u64
@@ -223,7 +234,7 @@ fn calls_behind_images_in_the_same_channel_wait_little_however_many_moves_are_re
         max_round_count
     });
     println!("round_counts={round_counts:?}");
-    assert!(round_counts.iter().all(|count| *count <= 20), "round_counts={round_counts:?}");
+    assert!(round_counts.iter().all(|count| *count <= 8), "round_counts={round_counts:?}");
 }
 
 #[test]
