@@ -178,6 +178,7 @@ open bugs.
 - [Strict arguments: the decoder refuses what the type would lose](design/strict-arguments.md)
 - [Ending an incarnation: lifetimes in names, and a sweeper that only reads](design/sweeper.md)
 - [Pacing the log's syncs](design/sync-pacing.md)
+- [One share for moves and flushes](design/system-share.md)
 - [Which components belong to a tag](design/tag-membership.md)
 - [One run on 1,000 machines](design/thousand-machines.md)
 - [1,000 shards and 1,000 nodes in release 0.4](design/thousand-nodes.md)
@@ -395,6 +396,7 @@ open bugs.
 - [A moved canary's traps were forgotten](bugs/moved-canary-hides-traps.md)
 - [A moved contract's proof overtook the result that it relayed](bugs/moved-contract-skips-exit-flush.md)
 - [A stored key ran again after its component's host was replaced](bugs/moved-keys-lost-with-host.md)
+- [Moves displace a shard's calls](bugs/moves-displace-calls.md)
 - [One map of maps blocked `migrate`](bugs/nested-map-blocks-migrate.md)
 - [`Map::update` lost a write through a second handle](bugs/nested-map-update.md)
 - [A new leader repeated a poll until its clock caught up](bugs/new-leader-repeats-polls.md)

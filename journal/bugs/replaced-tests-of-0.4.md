@@ -129,7 +129,7 @@ A model that wrote neither change read both diffs.
 | The audit's `send_until_answered` | An attempt's timeout [excludes the lag](audit-client-retry-collapse.md) of the audit's event loop. | As strict. That timeout only causes a repeat, and the verdicts still use wall time. |
 | `NameLog` of `lifecycle`, and `site_loss.py` | Names may descend when the generation changes to the current one. | As strict: the script now requires a new generation, and the order within one is checked as before. |
 
-`expected_failure_of_termination_whose_waiters_have_moved` is back with its original limit, because [the stall remains](termination-after-moves.md).
+`expected_failure_of_termination_whose_waiters_have_moved` came back with its original limit, until [the stall was fixed](termination-after-moves.md).
 
 The simulator's final read of a stream now repeats if a timer appended meanwhile, and omits shards that were abandoned while they formed. It is as strict:
 the only exit is still the equality with all of the model's events, and each read now has a deadline.

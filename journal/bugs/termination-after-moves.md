@@ -1,6 +1,10 @@
 # A termination delays the shard that its waiters have moved to
 
-**Open.** The changes below removed most of the estimated work in a kernel test, and we closed the issue on that alone. That was wrong: on 80 machines, `43ed1bef` still stalled calls for 2.6 s. The last section also has two other stalls.
+**Fixed in 0.5,** by [one bounded share for all flushes](../design/system-share.md), together with the changes to leaderships and admission. `busy_component_keeps_its_service_rate_during_a_termination_whose_waiters_have_moved`
+failed without it: a busy sibling kept 0.31 of its rate, and now keeps 0.68. It replaces the expected failure, which counted items and not the stall; moved waiters still send 8 items each for a shared proof, against 2.
+Two runs of `56fb9844` on 80 machines had no refusal, and no call over 173 and 121 ms in the whole measured period, with its terminations. A market's worker is still 70 to 99% busy for 0.2 to 0.4 s.
+
+The rest of this entry describes 0.4. The changes below removed most of the estimated work in a kernel test, and we closed the issue on that alone. That was wrong: on 80 machines, `43ed1bef` still stalled calls for 2.6 s. The last section also has two other stalls.
 
 On 80 machines, `settlement` with automatic placement ends by terminating ten contracts, each with about 200 waiters of about 80 watches. Other calls to those markets then took up to 2.8 s, against 0.14 s spread and 0.25 s with `near`.
 [Grouping the probes](../design/moves.md) did not cure it. The delay has two parts.

@@ -133,10 +133,6 @@ class Cluster:
         self.helpers.append(subprocess.Popen(pin_command(core_indexes, *command), stdin=subprocess.DEVNULL, **options))
         return self.helpers[-1]
 
-    def pin_node(self, node, core_index):
-        command = ["taskset", "--all-tasks", "--cpu-list", "--pid", CORES[core_index], self.processes[node].pid]
-        subprocess.run(list(map(str, command)), stdout=subprocess.DEVNULL, check=False)
-
     def throttle_node(self, node, stop_s, run_s, duration_s):
         """Stops and continues `node` in cycles, as a hypervisor does that steals time."""
         process, deadline = self.processes[node], time.monotonic() + duration_s

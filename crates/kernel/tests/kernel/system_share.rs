@@ -136,7 +136,8 @@ impl Market {
     ) {
         self.start_loops(1);
         let end = self.client.now.monotonic + 5 * ROUND_TIME;
-        let quiet_rate = self.measure_service_rate(window_length, |cluster| cluster.now.monotonic >= end);
+        let quiet_rate =
+            self.measure_service_rate(window_length, |cluster| cluster.now.monotonic >= end);
         let condition = start_burst(&mut self.client);
         let ratio = self.measure_service_rate(window_length, condition) / quiet_rate;
         println!("ratio={ratio:.2}");
