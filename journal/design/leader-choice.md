@@ -60,7 +60,7 @@ Three runs of the earlier code on 80 machines, in windows of 2 s. This table is 
 
 ## Wrong guesses
 
-- **A follower looks healthier than a leader.** Not on these machines: nodes that had handed everything over showed as high a stolen share as before, or a higher one. Earlier machines did throttle under load, so the test keeps that case.
+- **A follower looks healthier than a leader.** Not on these machines: nodes that had handed everything over mostly showed as high a stolen share as before, or a higher one. Earlier machines did throttle under load, so the test keeps that case.
 - **Elections gather the leaders, 3 to 110 in a run.** The runs with their logs had 1, 7 and at least 15. All 15 of one run were the nodes' shutdown at its end. Up to 30 s after the measurement began, the other two runs had one event:
   a node whose main thread did not run for 113 ms lost its two groups, as it should. The failure detector is unchanged. The logs of the earlier runs were not examined.
 
