@@ -5,7 +5,7 @@
 - **Cause:** A starved node handed every shard to the least starved voter, without regard to load. Saturation was no reason for a transfer, and vetoed one. Failback waited for 90 s, which restarted whenever the preferred node's decaying peak exceeded the leader's.
 - **Fix:** Followers report [their workers' load](../design/worker-load.md), and [one function](../design/leader-choice.md) compares the expected delay on each voter, for starvation and for load. The veto is deleted.
 - **Failed attempts:** Three bounds on the number of leaderships, which that entry lists.
-- **Tests:** The three in `crates/host/tests/cluster/leader_balance.rs`, and `a_saturated_and_starved_node_does_not_keep_every_shard`, which was an expected failure. All four failed without the fix.
+- **Tests:** The first three in `crates/host/tests/cluster/leader_balance.rs`, and `a_saturated_and_starved_node_does_not_keep_every_shard`, which was an expected failure. All four failed without the fix.
   The original script held in one run, with no refusal and a slowest call of 42 ms, on a debug build and a busy machine.
 - **Changed test:** One asserted the veto: a CPU-bound worker that lost 30% of its time kept its shard. It now asserts the handover.
 - **Cost:** See that entry.

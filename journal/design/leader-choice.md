@@ -24,18 +24,19 @@ Counts of shards cannot work, because one market is up to half of a worker, and 
 Each follower with a [load](worker-load.md) of 3% or more tells its leader every 450 ms. That is a message and not a header field, because a node's workers differ.
 `crates/host/src/leader_choice.rs` computes for each voter
 
-    delay = (1 + lost share / 20%) / ((1 − load without the shard) × (1 − load with it))
+    delay = (1 + lost share / 70%)³ / ((1 − load without the shard) × (1 − load with it))
 
 The denominator gives what the shard adds to the waiting time of *all* calls on a worker. So a transfer that lowers it lowers the total, and no other leader's decision undoes it.
 A shard moves if its delay falls by a factor of 1.25, for one of two reasons:
 
 | Reason | Further conditions |
 |---|---|
-| `Starvation` | The node loses 7% plus twice the successor's peak, as before, or twice that while the shard has sweeps. |
+| `Starvation` | The node loses 7% plus 1.25 times the successor's peak. |
 | `Load` | The loads alone give that gain, and the successor's machine does not cancel it. The shard causes 5%, or the worker has 70%. No leadership has arrived or left for 3 s. The shard is not dedicated, stays in the primary domain, and avoids a dedicated shard's node. |
 
 | Against needless transfers | Why |
 |---|---|
+| A new leader keeps its shard for 1 s | It has no reports yet, and its own load does not show the shard. |
 | Whatever exceeds a follower's load counts as the leaderships' | A worker's only shard then never moves for load. Otherwise an underestimate of its part would send it in circles. |
 | The shard counts 1.1 times on its successor | Cold caches. It replaces the veto of a CPU-bound node, and yields to a real gain. |
 | What a node lost *as a leader* is remembered, and halves in 90 s | Steal time can follow load. Remembering a follower's loss too would exclude a machine long after its neighbour had gone quiet. |
@@ -58,11 +59,25 @@ Three runs of the earlier code on 80 machines, in windows of 2 s. This table is 
 - The tolerated share is now 18% instead of 25%, with which the formula fits that table. A leader leaves from 25%, where it is 1.5 times slower.
 - The transfer of a busy shard took 9 to 43 ms. Its successor's load was up to twice as high for about 0.2 s.
 
+## The first version on 80 machines
+
+Two default `settlement` runs, together with the other changes of this release, had no refusal, and a worst p99 of trades of 59 and 54 ms, against 358 before. **This rule's own gain was not separated.**
+They had 61 and 69 transfers, nearly all in the set-up and the settling. The records showed three mistakes, whose corrections were then tested only in the simulator:
+
+| Seen | Correction |
+|---|---|
+| A node that lost 50 to 58% kept a shard for 10 s beside a follower that lost 33%. Its stalls coincide with the slowest call, of 636 ms. | The margin was still twice the follower's peak, and the slowness was linear. The commit time was 2.4 times as long at a stolen share of 35%, and 3.6 times at 43%. |
+| A shard that moved to a slow node for load came back within 70 ms, twice. | The new leader took its followers for idle. It now waits for 1 s. |
+| Every market has a sweep throughout a hub's upgrade, and a shard with sweeps needed twice the loss to move. | Removed, because a transfer costs less than a few seconds on a slow machine. |
+
+In the last 70 s, 9 and 12% of the deliveries ran on a leader with a stolen share over 20% or a commit time over 6 ms. For 6 and 4 of those points, no other voter was both less stolen and idle.
+Often both followers lost 50 to 75%, which doubles the commit time of a healthy leader. **That needs a move of replicas,** which the control group does not make for steal time.
+
 ## Wrong guesses
 
 - **A follower looks healthier than a leader.** Not on these machines: nodes that had handed everything over mostly showed as high a stolen share as before, or a higher one. Earlier machines did throttle under load, so the test keeps that case.
 - **Elections gather the leaders, 3 to 110 in a run.** The runs with their logs had 1, 7 and at least 15. All 15 of one run were the nodes' shutdown at its end. Up to 30 s after the measurement began, the other two runs had one event:
-  a node whose main thread did not run for 113 ms lost its two groups, as it should. The failure detector is unchanged. The logs of the earlier runs were not examined.
+  a node whose main thread did not run for 113 ms lost its two groups, as it should. The failure detector is unchanged. In a later run with 11, none was in that period either. The logs of the earlier runs were not examined.
 
 ## In the simulator
 
@@ -70,9 +85,9 @@ Three runs of the earlier code on 80 machines, in windows of 2 s. This table is 
 
 | | Before | After |
 |---|---|---|
-| Leaderships gathered by handovers and elections: the busiest worker, 12 to 27 s after the load rose | 92% | 64%, and then 52% |
+| Leaderships gathered by handovers and elections: the busiest worker, 12 to 27 s after the load rose | 92% | At most 70%, and then at most 55% |
 | A busy shard on a slow machine, beside busy voters: the highest demand | 79% | At most 60%, with no transfer in 60 s |
-| Every machine is slow only while it leads: transfers of nine shards in 90 s | 24 | 5 |
+| Every machine is slow only while it leads: transfers of nine shards in 90 s | 24 | 5 with the first version; the limit is 9 |
 
 ## Costs
 

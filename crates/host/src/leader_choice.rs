@@ -20,8 +20,8 @@ const MIN_GAIN: f32 = 1.25;
 const MIN_REPEATED_GAIN: f32 = 2.0;
 /// The same work takes this much longer on a successor with cold caches.
 const COLD_CACHE_FACTOR: f32 = 1.1;
-/// A machine that loses this share of its time doubles the delay.
-const DOUBLING_LOST_PERCENT: f32 = 20.0;
+/// Fits [`compute_slowness`] to the measured commit times: 1.33 for a lost share of 7%, and 2.5 for 25%.
+const SLOWNESS_SCALE_PERCENT: f32 = 70.0;
 /// A shard that causes less load stays with other shards, unless its worker has [`MIN_BUSY_PERCENT`].
 pub const MIN_ACTIVE_PERCENT: f32 = 5.0;
 const MIN_BUSY_PERCENT: f32 = 70.0;
@@ -75,7 +75,8 @@ fn compute_queueing_factor(other_percent: f32, shard_percent: f32) -> f32 {
 }
 
 fn compute_slowness(lost_percent: f32) -> f32 {
-    1.0 + lost_percent / DOUBLING_LOST_PERCENT
+    let base = 1.0 + lost_percent / SLOWNESS_SCALE_PERCENT;
+    base * base * base
 }
 
 /// Of equally good `followers`, the first is chosen.
@@ -94,8 +95,8 @@ pub fn choose_transfer(shard: &LedShard, followers: &[Voter]) -> Option<Transfer
             let added_percent = shard_percent * COLD_CACHE_FACTOR / speedup;
             current_factor / compute_queueing_factor(successor.load_percent, added_percent)
         };
-        // Twice the peak also bounds the rate of transfers among machines that all starve under load.
-        let min_lost_percent = f32::from(MIN_STARVED_PERCENT) + 2.0 * successor.peak_lost_percent;
+        // The margin grows with the peak, as does the error of a share that all machines lose.
+        let min_lost_percent = f32::from(MIN_STARVED_PERCENT) + 1.25 * successor.peak_lost_percent;
         let (reason, gain) = if recent_lost_percent >= min_lost_percent {
             let speedup = (100.0 - successor.past_lost_percent).max(1.0)
                 / (100.0 - recent_lost_percent).max(1.0);
@@ -103,8 +104,11 @@ pub fn choose_transfer(shard: &LedShard, followers: &[Voter]) -> Option<Transfer
                 / compute_slowness(successor.past_lost_percent);
             (TransferReason::Starvation, compute_load_gain(speedup) * machine_gain)
         } else if is_active && successor.accepts_load {
-            let machine_gain = compute_slowness(leader.past_lost_percent)
-                / compute_slowness(successor.past_lost_percent);
+            // The queueing is certain, and the return of a past loss is not.
+            let estimate_slowness = |voter: Voter| {
+                compute_slowness(voter.peak_lost_percent.midpoint(voter.past_lost_percent))
+            };
+            let machine_gain = estimate_slowness(leader) / estimate_slowness(successor);
             (TransferReason::Load, compute_load_gain(1.0) * machine_gain.min(1.0))
         } else {
             return None;
@@ -171,5 +175,6 @@ mod tests {
         assert_eq!(find_successor(1.0, (99, 20), [(10, 0), (10, 0)]), Some(2));
         assert_eq!(find_successor(1.0, (50, 20), [(50, 0), (5, 4)]), Some(3));
         assert_eq!(find_successor(1.0, (50, 20), [(50, 0), (5, 15)]), None);
+        assert_eq!(find_successor(1.0, (36, 35), [(8, 20), (65, 0)]), Some(2));
     }
 }

@@ -29,7 +29,7 @@ const MAX_UNLOADED_BYTES: usize = 1 << 20;
 /// The time constants with which the recent share and its peak decay. The peak halves in 15 s.
 const RECENT_TICK_COUNT: u32 = count_ticks(Duration::from_millis(1200));
 const PEAK_TICK_COUNT: u32 = count_ticks(Duration::from_secs(22));
-/// A node yields to a peer if its recent share is at least this plus twice the peer's peak.
+/// A node yields to a peer only if its recent share is at least this above the peer's peak.
 /// It exceeds the 4% of one [`MAX_SAMPLE`], by which the report of a peer with the same stalls can lag.
 pub const MIN_STARVED_PERCENT: u8 = 7;
 
@@ -180,8 +180,7 @@ impl StarvationMeter {
         self.machine_load.get_busy_percent()
     }
 
-    /// The share that peers are told. It decays slowly, because starvation tends to recur. Each
-    /// handover needs twice the successor's peak, which also bounds their rate.
+    /// The share that peers are told. It decays slowly, because starvation tends to recur.
     pub fn get_peak_percent(&self) -> u8 {
         convert_to_percent(self.peak_lost_time)
     }

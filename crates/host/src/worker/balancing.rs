@@ -17,6 +17,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(400);
 /// A worker with less load sends no report, so an idle cluster has none.
 const MIN_REPORTED_PERCENT: u8 = 3;
 const REPORT_LIFETIME: Duration = Duration::from_millis(1500);
+/// Until then, a new leader lacks its followers' reports, and its own load does not show the shard.
+const MIN_LEADERSHIP_TIME: Duration = Duration::from_secs(1);
 /// After a leadership has arrived or left, the workers' averages need this long to show the effect.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 /// A shard that has left this worker counts as [returned](LedShard::has_returned) for this long, which doubles
@@ -154,11 +156,12 @@ impl Worker {
         }
         for shard in shards {
             let leader = &self.leaders[&shard];
-            // A successor with cold caches would be slow in a hub's retry storm and clean-up.
-            let divisor = if leader.has_pending_sweeps() { 2.0 } else { 1.0 };
+            if now < leader.load.start_time + MIN_LEADERSHIP_TIME {
+                continue;
+            }
             let led_shard = LedShard {
                 leader: self.describe_voter(self.config.node, load_percent, false),
-                recent_lost_percent: f32::from(recent_lost_percent) / divisor,
+                recent_lost_percent: recent_lost_percent.into(),
                 own_percent: leader.load.own_percent.into(),
                 work_share: leader.load.work_share,
                 has_returned: self.balancing.has_returned(now, shard),

@@ -38,6 +38,7 @@ impl Worker {
                 self.config.pipeline_depth,
                 Cuts::new(self.config.node, shard, self.state.clone()),
             );
+            leader.load.start_time = now.monotonic;
             leader.release_maps(&mut self.events);
             self.leaders.insert(shard, leader);
             self.restart_load_average(now.monotonic);

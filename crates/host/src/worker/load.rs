@@ -47,6 +47,7 @@ impl CostMeter {
 
 #[derive(Default)]
 pub struct LeaderLoad {
+    pub start_time: MonotonicTime,
     cost: CostMeter,
     /// Of the foreground slices since the last sample.
     pub slice_cost: Duration,
