@@ -111,6 +111,7 @@ open bugs.
 - [Each message names its payer](design/payers.md)
 - [Performance of releases 0.1 to 0.3](design/performance-up-to-0.3.md)
 - [Placement and distribution of the cluster map](design/placement-and-map-distribution.md)
+- [Placement converges with one move for each component](design/placement-convergence.md)
 - [Automatic placement stays on](design/placement-stays-on.md)
 - [Planted bugs](design/planted-bugs.md)
 - [Independent check of release 0.4's promises](design/promise-check-0.4.md)
@@ -382,6 +383,7 @@ open bugs.
 - [A forced control group made a revoked token valid again](bugs/lost-revocation.md)
 - [A lost shard denied a keyed call that had run](bugs/lost-shard-denies-keyed-call.md)
 - [Four times the errors passed at a low call rate](bugs/low-call-rate-passes-canaries.md)
+- [Members move into a hub's shard and stall it](bugs/members-flock-to-hub.md)
 - [`migrate` ran another type's step](bugs/migration-by-another-type.md)
 - [`migrate` ran the step of a collection that only a `previous` type holds](bugs/migration-by-previous-type.md)
 - [`migrate` omits the marker of a handler without a receiver](bugs/migration-omits-handler-marker.md)

@@ -112,7 +112,7 @@ In the second run, the hub's shard received 341 components from 66 shards betwee
   Both runs' last 2 s fit the window's growth plus one retry delay. The records cannot separate the two.
 - Node 8 kept its shards because a CPU-bound node does not yield, or because its followers' decaying peaks were too high. Its worker was CPU-bound in only 10 of the stall's 36 samples, and the peaks are not recorded.
 - The 2.6 s has the shape described above: a burst of under 1 s, then back-off. Its worker probably led three shards too.
-- The early stalls are a separate bug. `placement/src/pacer.rs` limits the moves of each source. A destination refuses an offer only by its load averaged over 5 s, which reacts too late when 66 sources start at once.
+- The early stalls are a [separate bug](members-flock-to-hub.md). In 0.4, `placement/src/pacer.rs` limits the moves of each source. A destination refuses an offer only by its load averaged over 5 s, which reacts too late when 66 sources start at once.
 
 ### Recommended fix, not built
 

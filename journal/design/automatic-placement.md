@@ -1,5 +1,7 @@
 # Automatic placement
 
+[Release 0.5 changed](placement-convergence.md) the evidence, the pacing and the shedding.
+
 ## Problem
 
 A `settlement` trade takes eight sequential commits if its components are spread, and one if its market is in one shard: [45 against 3.4 ms](trading-day-runs.md).

@@ -32,6 +32,8 @@ const TRAFFIC_PROPOSAL_LIFETIME: Duration = Duration::from_secs(10);
 const GROUP_PROPOSAL_LIFETIME: Duration = Duration::from_secs(90);
 /// A shard that has had no round for this long reports no CPU time.
 const CPU_TIME_LIFETIME: Duration = Duration::from_secs(10);
+/// A new leader has yet to sample most components, so for this long it reports its worker's load as their CPU time.
+const WARM_UP_TIME: Duration = Duration::from_secs(15);
 
 /// One shard's decisions.
 pub struct Policy {
@@ -51,12 +53,13 @@ pub struct Policy {
     growth_review_time: MonotonicTime,
     /// The CPU time of all components at the last review.
     cpu_percent: f32,
+    start_time: MonotonicTime,
     last_round_time: MonotonicTime,
     random: Random,
 }
 
 impl Policy {
-    pub fn new(shard: ShardId, seed: u64) -> Self {
+    pub fn new(now: MonotonicTime, shard: ShardId, seed: u64) -> Self {
         let seed = seed ^ u64::from(shard.0);
         Self {
             shard,
@@ -73,6 +76,7 @@ impl Policy {
             group_review_time: MonotonicTime::default(),
             growth_review_time: MonotonicTime::default(),
             cpu_percent: 0.0,
+            start_time: now,
             last_round_time: MonotonicTime::default(),
             random: Random::new(seed),
         }
@@ -100,6 +104,9 @@ impl Policy {
     pub fn create_report(&self, now: MonotonicTime, load_percent: u8) -> LoadReport {
         let is_active = now < self.last_round_time + CPU_TIME_LIFETIME;
         let mut cpu_percent = if is_active { self.cpu_percent } else { 0.0 };
+        if now < self.start_time + WARM_UP_TIME {
+            cpu_percent = cpu_percent.max(load_percent.into());
+        }
         if self.arrivals.has_recent_acceptances(now, 2) {
             cpu_percent = cpu_percent.max(GROWING_GROUP_PERCENT);
         }

@@ -4,7 +4,7 @@
 //! is how added shards get load. A group that is only beginning to grow leaves while it is still small. Only an
 //! overloaded shard also splits a group.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use vatwork_types::MonotonicTime;
 
@@ -15,6 +15,8 @@ use crate::{
 
 /// A smaller difference between the CPU times of two shards sheds nothing.
 const MIN_SHEDDING_PERCENT: f32 = 4.0;
+/// It must last this long, so that a burst, such as the retries after an upgrade, sheds nothing.
+const MIN_IMBALANCE_TIME: Duration = Duration::from_secs(25);
 /// Groups leave only for a shard with less than this share of the CPU time, so that fluctuations move none.
 const MAX_CPU_RATIO: f32 = 0.6;
 /// Groups take at most this share of the difference between two shards. It is above a half, because what stays may be
@@ -46,9 +48,8 @@ pub const GROWING_GROUP_PERCENT: f32 = 3.0;
 
 #[derive(Default)]
 pub struct Shedder {
-    /// The CPU time of the settled groups at the last three reviews. Only the least counts, so that a burst sheds
-    /// nothing.
-    cpu_percents: [f32; 3],
+    /// The CPU time of the settled groups at each review within [`MIN_IMBALANCE_TIME`], and at the one before.
+    cpu_percents: VecDeque<(MonotonicTime, f32)>,
     /// Since when each round has ended above [`OVERLOAD_PERCENT`].
     overload_start_time: Option<MonotonicTime>,
 }
@@ -65,10 +66,20 @@ impl Shedder {
         self.overload_start_time.is_some_and(|time| time + OVERLOAD_TIME <= now)
     }
 
-    pub fn record_cpu_time(&mut self, members: &[Member]) {
-        self.cpu_percents.rotate_left(1);
-        self.cpu_percents[2] =
-            list_settled_groups(members).iter().map(|group| sum_cpu(group)).sum();
+    pub fn record_cpu_time(&mut self, now: MonotonicTime, members: &[Member]) {
+        let cpu_percent = list_settled_groups(members).iter().map(|group| sum_cpu(group)).sum();
+        self.cpu_percents.push_back((now, cpu_percent));
+        while self.cpu_percents.get(1).is_some_and(|(time, _)| *time + MIN_IMBALANCE_TIME <= now) {
+            self.cpu_percents.pop_front();
+        }
+    }
+
+    /// The least CPU time of the last [`MIN_IMBALANCE_TIME`], or 0 if the reviews do not cover that.
+    fn get_lasting_cpu_percent(&self, now: MonotonicTime) -> f32 {
+        match self.cpu_percents.front().is_some_and(|(time, _)| *time + MIN_IMBALANCE_TIME <= now) {
+            true => self.cpu_percents.iter().map(|(_, percent)| *percent).fold(f32::MAX, f32::min),
+            false => 0.0,
+        }
     }
 
     /// Returns the `members` that should leave a worker with `load_percent`, of which their shard causes
@@ -100,7 +111,7 @@ impl Shedder {
             let excess_percent = (load_percent - f32::from(RELIEVED_PERCENT)) / load_factor;
             return select_single_members(members, excess_percent, room_percent, can_leave);
         }
-        let cpu_percent = self.cpu_percents.into_iter().fold(f32::MAX, f32::min);
+        let cpu_percent = self.get_lasting_cpu_percent(now);
         let difference_percent = cpu_percent - destination.cpu_percent;
         if difference_percent < MIN_SHEDDING_PERCENT.max((1.0 - MAX_CPU_RATIO) * cpu_percent) {
             return Vec::new();

@@ -60,7 +60,7 @@ impl Policy {
         self.group_review_time = now + self.random.draw_duration(MEAN_GROUP_REVIEW_INTERVAL);
         let members = self.list_members(now, view);
         self.merge_groups(now, &members, view);
-        self.shedder.record_cpu_time(&members);
+        self.shedder.record_cpu_time(now, &members);
         if !self.queue.has_group_move()
             && let Some((destination, usage)) = self.find_least_loaded(now, view)
         {

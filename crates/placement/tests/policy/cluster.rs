@@ -176,7 +176,7 @@ impl Cluster {
         for _ in 0..count {
             let shard = ShardId(self.policies.len() as u32);
             self.destinations.push(shard);
-            self.policies.push(Policy::new(shard, self.random.random()));
+            self.policies.push(Policy::new(self.now, shard, self.random.random()));
             self.worker_indexes.push(self.workers.len());
             self.workers.push(Worker::default());
         }
@@ -221,7 +221,7 @@ impl Cluster {
 
     /// Erases the volatile state of `shard`, and aborts its moves.
     fn replace_leader(&mut self, shard: usize) {
-        self.policies[shard] = Policy::new(ShardId(shard as u32), self.random.random());
+        self.policies[shard] = Policy::new(self.now, ShardId(shard as u32), self.random.random());
         self.moves.retain(|active| active.source != shard);
     }
 

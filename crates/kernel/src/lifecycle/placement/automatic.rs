@@ -93,7 +93,8 @@ impl Kernel {
         if !is_enabled || placer.shared_shards.binary_search(&self.shard).is_err() {
             placer.policy = None;
         } else if placer.policy.is_none() {
-            placer.policy = Some(Box::new(Policy::new(self.shard, placer.seed)));
+            placer.policy =
+                Some(Box::new(Policy::new(self.now.monotonic, self.shard, placer.seed)));
         }
     }
 
