@@ -25,6 +25,8 @@ although they had stopped talking to the hub. Its deliveries fell from 3,000 to 
 `hub_attracts_no_member_that_has_stopped_talking_to_it` and `arrivals_from_any_number_of_shards_take_a_share_of_the_spare_time` run the policy on a simulated cluster. Both failed with the policy of 0.4, the second with
 158 arrivals in one second. `concurrent_arrivals_do_not_grow_with_the_number_of_source_shards` is the former expected failure on real kernels, and now also requires that no move is aborted. The kernel's limit on transfers would satisfy its bound too.
 
+The original script, `stalls/members_flock_to_hub`, held once with a release build: no move, no refusal, and a slowest call of 82 ms against 80 in its control phase. The first test replaces it.
+
 ## Cost and limits
 
 - A shard takes 4 to 13 `settlement` escrows a second, so 500 callers of one hub need about 40 s to join it. They took under 10 s.

@@ -17,7 +17,6 @@ import time
 import tomllib
 from pathlib import Path
 
-from audit.builds import compile_module
 from audit.cluster import CLIENT_PORT, PEER_PORT, reserve_subnet
 from audit.verdict import exit_with_verdict, log_event, wait_until
 
@@ -244,41 +243,6 @@ def format_figures(figures):
     return " ".join(
         f"{key}={value:.0f}" if isinstance(value, float) else f"{key}={value}" for key, value in figures.items()
     )
-
-
-def build_member_module():
-    return compile_module(BINARY, Path(__file__).parent / "member.rs", package="member")
-
-
-def deploy_hub(cluster, session, module, hub_shard, member_shards):
-    """Returns the hub, which is pinned, and one unpinned member for each of `member_shards`."""
-    module_hash = cluster.run_json("deploy", "hub", module, "--shard", hub_shard)["module"]
-    arguments = {"spawner": {"$ref": "spawner"}, "module": module_hash, "shards": member_shards}
-    cluster.run_json("call", "hub", "spawn_members", json.dumps(arguments))
-    hub = session.import_name("hub")
-    if not wait_until(lambda: len(hub.call("list_members")) == len(member_shards), 30, 0.3):
-        raise RuntimeError(f"the hub did not spawn member_count={len(member_shards)} within 30 s")
-    return hub, hub.call("list_members")
-
-
-def start_pinned_counter_load(cluster, core_indexes, shard, *flags):
-    """Starts `bench hub` with its counter pinned in `shard`. No other shard may accept a spawn."""
-    bench = Bench(cluster, core_indexes, "hub", "--warmup", 1, "--seed", 1, *flags)
-    bench.wait_for_step("Warming")
-    (counter,) = (entry for entry in cluster.run_json("list") if entry["labels"])
-    cluster.run_json("move", counter["component"], "--shard", shard)
-    return bench
-
-
-def summarize_series(report, start_s, end_s):
-    """Summarizes the calls of the intervals that end in `(start_s, end_s]` of the measured period."""
-    series = [interval for interval in report["series"] if start_s < interval["end_s"] <= end_s]
-    if not series:
-        raise RuntimeError(f"the report has no interval from start_s={start_s:.0f} to end_s={end_s:.0f}")
-    return {
-        "refusal_count": sum(interval["refusal_count"] for interval in series),
-        "max_ms": float(max(interval.get("max_ms", 0) for interval in series)),
-    }
 
 
 def start_market_load(cluster, core_indexes, shard, rate, step_count, step_s):
