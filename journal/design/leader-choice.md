@@ -88,8 +88,10 @@ Often both followers lost 50 to 75%, which doubles the commit time of a healthy 
 | Leaderships gathered by handovers and elections: the busiest worker, 12 to 27 s after the load rose | 92% | At most 70%, and then at most 55% |
 | A busy shard on a slow machine, beside busy voters: the highest demand | 79% | At most 60%, with no transfer in 60 s |
 | Every machine is slow only while it leads: transfers of nine shards in 90 s | 24 | 5 with the first version; the limit is 9 |
+| Two busy shards, and only slow followers: transfers in 25 s, without and with the new leader's wait of 1 s | 12 | 3 |
 
 ## Costs
 
 A loaded follower sends two more messages a second for each shard. A slow leader now stays if every follower is too busy, and a busy shard can stay away from its preferred node.
+A transfer for load does not count that the shard's work takes longer on a slower machine: in that last test, it ended at 84% on the slow node, against 91% before.
 The rule moves one shard at a time, so it does not find a swap of two.

@@ -18,7 +18,8 @@ const FULL_STEAL_LOAD_PERCENT: u32 = 20;
 
 #[derive(Clone, Copy, Default)]
 struct Machine {
-    /// The share of the time with work that is stolen under load.
+    /// The share of the time with work that is stolen at any load, and under load.
+    min_stolen_percent: u32,
     max_stolen_percent: u32,
     worker_times: WorkerTimes,
     times: MachineTimes,
@@ -96,6 +97,7 @@ impl Fixture {
                 let stolen_percent = machine.max_stolen_percent
                     * work_percent.min(FULL_STEAL_LOAD_PERCENT)
                     / FULL_STEAL_LOAD_PERCENT;
+                let stolen_percent = stolen_percent.max(machine.min_stolen_percent);
                 let demand_percent = 100 * work_percent / (100 - stolen_percent);
                 self.max_demand_percent = self.max_demand_percent.max(demand_percent);
                 let busy_time = STEP * demand_percent.min(100) / 100;
@@ -105,6 +107,10 @@ impl Fixture {
                 machine.times.busy += busy_time - stolen_time;
                 machine.times.stolen += stolen_time;
                 machine.times.idle += 2 * STEP - busy_time;
+                // The network's work, without which a follower's share of steal time is not measured.
+                let network_time = STEP * machine.min_stolen_percent.min(1) / 4;
+                machine.times.busy += network_time * (100 - stolen_percent) / 100;
+                machine.times.stolen += network_time * stolen_percent / 100;
             }
         });
         self.cluster.run_for(STEP);
@@ -213,5 +219,31 @@ fn transfers_become_rare_if_every_machine_is_slow_only_while_it_leads() {
         demand_percent <= 70 && change_count <= 9,
         "demand_percent={demand_percent} change_count={change_count} leaders={:?}",
         fixture.get_leaders()
+    );
+}
+
+/// The slow node knows neither the shard's load nor its followers' when it takes over.
+#[test]
+fn new_leader_on_a_slow_machine_does_not_return_a_shard_to_the_busy_worker_that_it_left() {
+    let mut fixture = Fixture::new([[45, 40, 2], [2; 3], [2; 3]]);
+    let [(_, busy_node), (_, slow_node), (_, slowest_node)] = fixture.partitions[0][..] else {
+        unreachable!("a partition has three shards")
+    };
+    fixture.has_expensive_calls = false;
+    for (node, percent) in [(slow_node, 42), (slowest_node, 80)] {
+        MACHINES.with_borrow_mut(|machines| machines[node.0 as usize].min_stolen_percent = percent);
+    }
+    fixture.run_for_seconds(10);
+    let leaders = fixture.get_leaders();
+    assert!(
+        fixture.partitions[0].iter().all(|(shard, _)| leaders[shard] == busy_node),
+        "{leaders:?}"
+    );
+    fixture.has_expensive_calls = true;
+    let (_, change_count) = fixture.observe_for_seconds(20);
+    let (demand_percent, later_count) = fixture.observe_for_seconds(5);
+    assert!(
+        demand_percent < 90 && change_count <= 3 && later_count == 0,
+        "demand_percent={demand_percent} change_count={change_count} later_count={later_count}"
     );
 }
