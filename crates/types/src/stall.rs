@@ -4,7 +4,7 @@
 //! it. The whole shard can. In an overload its input has risen. In a stall it has not: the throughput has fallen, or
 //! the input has come late and all at once.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use crate::{MonotonicTime, overload::MAX_QUEUE_DELAY};
 
@@ -24,12 +24,17 @@ pub(crate) const MAX_STALL_DURATION: Duration = Duration::from_secs(4);
 const DRAIN_TIME_FACTOR: f64 = 3.0;
 /// A burst follows a stall if one of this many periods before its end had under half of the usual input.
 const MAX_PERIODS_AFTER_GAP: u32 = 3;
+/// A time of this length without an event is a pause of the machine, if at least `MIN_MISSED_COUNT` departures are
+/// usual in it. The input may then wait where no queue is measured. After a longer one, the clients may have been idle.
+const PAUSE_DURATIONS: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(500);
+const MIN_MISSED_COUNT: f64 = 10.0;
 
 /// Observes the queues of one shard, or one queue of a client. Each backlog can be a stall only once, and for a
 /// limited time, so a wrong guess only delays the detection of an overload.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StallDetector {
     period: Period,
+    last_event_time: MonotonicTime,
     /// The inputs of the two periods before `period`.
     earlier_input_counts: [u64; 2],
     /// Per second, over the recent periods without a backlog.
@@ -46,6 +51,7 @@ struct Period {
     input_count: u64,
     departure_count: u64,
     has_backlog: bool,
+    has_pause: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -98,6 +104,12 @@ impl StallDetector {
 
     #[inline]
     fn advance_time(&mut self, now: MonotonicTime) {
+        if now == self.last_event_time {
+            return;
+        }
+        let gap = now.duration_since(std::mem::replace(&mut self.last_event_time, now));
+        self.period.has_pause |= PAUSE_DURATIONS.contains(&gap)
+            && self.usual_departure_rate * gap.as_secs_f64() >= MIN_MISSED_COUNT;
         if now >= self.period.start + PERIOD {
             self.finish_period(now);
         }
@@ -116,7 +128,16 @@ impl StallDetector {
         let is_gap = (2 * input_count) as f64 <= self.usual_input_rate * duration_s;
         self.period_count_since_gap =
             if is_gap { 0 } else { self.period_count_since_gap.saturating_add(1) };
-        if !period.has_backlog && (departure_count > 0 || input_count == 0) {
+        let min_count = MIN_THROUGHPUT_SHARE * self.usual_departure_rate * duration_s;
+        let is_slow = (departure_count as f64) < min_count - estimate_noise(min_count);
+        let is_input_delayed = match self.state {
+            State::Normal => period.has_pause && is_slow,
+            State::Stall(stall) => {
+                (stall.input_count as f64) < MIN_THROUGHPUT_SHARE * stall.expected_input_count
+            }
+            State::Expired => false,
+        };
+        if !period.has_backlog && !is_input_delayed && (departure_count > 0 || input_count == 0) {
             let weight = duration_s / (duration + AVERAGING_TIME).as_secs_f64();
             for (rate, count) in [
                 (&mut self.usual_input_rate, input_count),
@@ -127,8 +148,6 @@ impl StallDetector {
             self.state = State::Normal;
             return;
         }
-        let min_count = MIN_THROUGHPUT_SHARE * self.usual_departure_rate * duration_s;
-        let is_slow = (departure_count as f64) < min_count - estimate_noise(min_count);
         let stall = match self.state {
             State::Normal => {
                 self.detect_stall(is_slow, earlier_count, input_count as f64 / duration_s)

@@ -20,6 +20,9 @@ MAX_STALL_DURATION_S = 4.0
 DRAIN_TIME_FACTOR = 3.0
 # A burst follows a stall if one of this many periods before its end had under half the usual input.
 MAX_PERIODS_AFTER_GAP = 3
+# Such a time without an event is a pause if at least `MIN_MISSED_COUNT` departures are usual in it.
+MIN_PAUSE_S, MAX_PAUSE_S = 0.02, 0.5
+MIN_MISSED_COUNT = 10
 
 
 def estimate_noise(expected_count: float) -> float:
@@ -43,6 +46,8 @@ class StallDetector:
     input_count: int = 0
     departure_count: int = 0
     has_backlog: bool = False
+    has_pause: bool = False
+    last_event_time: float = -math.inf
     earlier_input_counts: tuple[int, int] = (0, 0)
     period_count_since_gap: int = 0
     usual_input_rate: float = 0
@@ -64,13 +69,17 @@ class StallDetector:
     def _advance_time(self, now: float) -> None:
         if self.period_start_time is None:
             self.period_start_time = now
+        gap_s = now - self.last_event_time
+        self.last_event_time = max(self.last_event_time, now)
+        if MIN_PAUSE_S <= gap_s < MAX_PAUSE_S:
+            self.has_pause |= self.usual_departure_rate * gap_s >= MIN_MISSED_COUNT
         if now >= self.period_start_time + PERIOD_S:
             duration_s = now - self.period_start_time
             is_gap = 2 * self.input_count <= self.usual_input_rate * duration_s
             self._judge_period(duration_s)
             self.period_count_since_gap = 0 if is_gap else self.period_count_since_gap + 1
             self.earlier_input_counts = (self.earlier_input_counts[1], self.input_count)
-            self.period_start_time, self.has_backlog = now, False
+            self.period_start_time, self.has_backlog, self.has_pause = now, False, False
             self.input_count = self.departure_count = 0
 
     def _judge_period(self, duration_s: float) -> None:
@@ -78,14 +87,18 @@ class StallDetector:
             self.input_count / duration_s,
             self.departure_count / duration_s,
         )
-        if not self.has_backlog and (departure_rate or not input_rate):
+        min_count = MIN_THROUGHPUT_SHARE * self.usual_departure_rate * duration_s
+        is_slow = self.departure_count < min_count - estimate_noise(min_count)
+        if stall := self.stall:
+            is_input_delayed = stall.input_count < MIN_THROUGHPUT_SHARE * stall.expected_input_count
+        else:
+            is_input_delayed = self.has_pause and is_slow and not self.has_expired
+        if not self.has_backlog and not is_input_delayed and (departure_rate or not input_rate):
             weight = duration_s / (duration_s + AVERAGING_TIME_S)
             self.usual_input_rate += weight * (input_rate - self.usual_input_rate)
             self.usual_departure_rate += weight * (departure_rate - self.usual_departure_rate)
             self.stall, self.has_expired = None, False
             return
-        min_count = MIN_THROUGHPUT_SHARE * self.usual_departure_rate * duration_s
-        is_slow = self.departure_count < min_count - estimate_noise(min_count)
         if self.stall is None and not self.has_expired:
             self.stall = self._detect_stall(is_slow, max(input_rate, self.usual_input_rate))
         if (stall := self.stall) is None:

@@ -20,7 +20,7 @@ MIN_LIMIT = 1
 REDUCTION_FACTOR = 0.75
 # A limit is multiplied by 2^(t^2) at t seconds after the last sign, so after this long it is void.
 LIMIT_LIFETIME_S = 5.0
-# From this long after the last sign, a prompt answer that has hardly been queued removes the limit.
+# From this long after the last sign, prompt answers that were hardly queued remove the limit.
 RECOVERY_TIME_S = 0.25
 MAX_RECOVERED_QUEUE_DELAY_S = 0.025
 RETRY_DELAY_S = 0.05
@@ -96,6 +96,8 @@ class Window:
     confirmed_limit: float = 0
     """The highest limit that messages since `growth_start_time` have shown to be safe."""
     min_latency_s: float = math.inf
+    mean_latency_s: float = 0
+    """Over about as many answers as were outstanding together."""
     overload: Overload = CLIENT_OVERLOAD
 
     def get_limit(self, now: float) -> float:
@@ -212,7 +214,10 @@ class Permit:
     def report_answer(self, now: float) -> None:
         """The message has its result. That says nothing if it entered before the last sign."""
         window, latency_s = self.window, now - self.entry_time
+        answer_count = 1 if window.min_latency_s == math.inf else max(1, self.position)
         window.min_latency_s = min_latency_s = min(window.min_latency_s, latency_s)
+        window.mean_latency_s += (latency_s - window.mean_latency_s) / answer_count
+        latency_s = window.mean_latency_s
         if window.reduction_time == -math.inf or self.entry_time <= window.growth_start_time:
             return
         max_latency_s = min(MAX_QUEUE_DELAY_S, min_latency_s + MAX_RECOVERED_QUEUE_DELAY_S)

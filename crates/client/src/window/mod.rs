@@ -39,7 +39,7 @@ const MIN_LIMIT: f64 = 1.0;
 const REDUCTION_FACTOR: f64 = 0.75;
 /// A limit is multiplied by `2^(t^2)` at `t` seconds after the last sign, so after this long it is void.
 const LIMIT_LIFETIME: Duration = Duration::from_secs(5);
-/// From this long after the last sign, a prompt answer that has hardly waited in a queue removes the limit.
+/// From this long after the last sign, prompt answers that have hardly waited in a queue remove the limit.
 const RECOVERY_TIME: Duration = Duration::from_millis(250);
 const MAX_RECOVERED_QUEUE_DELAY: Duration = Duration::from_millis(25);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -81,6 +81,8 @@ struct WindowState {
     stalls: StallDetector,
     /// Of any answer. What another answer takes longer, it has waited in a queue.
     min_latency: Option<Duration>,
+    /// Over about as many answers as were outstanding together, since single ones can miss the slowest queue.
+    mean_latency_s: f64,
     reduction: Option<Reduction>,
 }
 
@@ -254,20 +256,24 @@ impl Permit {
     pub fn report_answer(&self, now: Instant) {
         let (latency, mut state) = (now - self.entered_at, self.window.state.lock());
         let min_latency = state.min_latency.map_or(latency, |min_latency| min_latency.min(latency));
-        state.min_latency = Some(min_latency);
+        let is_first = state.min_latency.replace(min_latency).is_none();
+        let answer_count = if is_first { 1.0 } else { self.position as f64 };
+        state.mean_latency_s += (latency.as_secs_f64() - state.mean_latency_s) / answer_count;
+        let latency_s = state.mean_latency_s;
         let Some(reduction) = &mut state.reduction else { return };
         if self.entered_at <= reduction.growth_start {
             return;
         }
         if now >= reduction.growth_start + RECOVERY_TIME
-            && latency <= MAX_QUEUE_DELAY.min(min_latency + MAX_RECOVERED_QUEUE_DELAY)
+            && latency_s
+                <= MAX_QUEUE_DELAY.min(min_latency + MAX_RECOVERED_QUEUE_DELAY).as_secs_f64()
         {
             state.reduction = None;
             return;
         }
         // As in a cut, the latency is taken to be proportional to the position.
         let acceptable_latency = min_latency + MAX_QUEUE_DELAY.mul_f64(REDUCTION_FACTOR);
-        let limit = self.position as f64 * acceptable_latency.div_duration_f64(latency);
+        let limit = self.position as f64 * acceptable_latency.as_secs_f64() / latency_s;
         reduction.confirmed_limit = reduction.confirmed_limit.max(limit);
     }
 

@@ -12,6 +12,9 @@ enum Fault {
     SlowMachine(u64),
     /// The same for the first shard alone.
     SlowShard(u64),
+    /// The machine runs for 5 ms in 50, and reads too few frames for its shards to see a backlog. Afterwards it reads
+    /// them twice as fast as they arrive.
+    SlowGateway,
     /// Nothing runs, and then every shard has a new leader.
     Failover,
 }
@@ -26,7 +29,14 @@ async fn run_fault(
         loads.iter_mut().for_each(|load| load.run_round(simulation));
         match fault {
             Fault::SlowMachine(run_ms) if time_ms % 50 < run_ms => simulation.run_round().await,
-            Fault::SlowMachine(_) | Fault::Failover => simulation.skip_round().await,
+            Fault::SlowGateway if time_ms % 50 < 5 => {
+                simulation.max_frame_count = 1;
+                simulation.run_round().await;
+                simulation.max_frame_count = 2;
+            }
+            Fault::SlowMachine(_) | Fault::SlowGateway | Fault::Failover => {
+                simulation.skip_round().await
+            }
             Fault::SlowShard(run_ms) => {
                 simulation.stopped_shard = (time_ms % 50 >= run_ms).then_some(1);
                 simulation.run_round().await;
@@ -94,6 +104,7 @@ macro_rules! define_stall_tests {
 
 define_stall_tests! {
     after_a_slow_second: check_stall_of_relay(1, Fault::SlowMachine(5), 1200),
+    after_a_slow_second_of_a_gateway: check_stall_of_relay(1, Fault::SlowGateway, 1500),
     after_two_seconds_at_half_speed: check_stall_of_relay(1, Fault::SlowMachine(25), 2000),
     after_a_slow_second_of_another_shard: check_stall_of_relay(2, Fault::SlowShard(1), 1800),
     after_a_pause_of_another_shard: check_stall_of_relay(2, Fault::SlowShard(0), 3000),

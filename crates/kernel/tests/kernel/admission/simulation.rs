@@ -79,6 +79,8 @@ pub struct Simulation {
     pub frame_interval_ms: u64,
     /// It receives requests and frames, but gets no slice.
     pub stopped_shard: Option<u32>,
+    /// A round takes at most this many frames from each connection.
+    pub max_frame_count: usize,
     /// The deliveries of `work` that have finished.
     pub work_count: Rc<Cell<u64>>,
     pub worker_module: ModuleHash,
@@ -188,6 +190,7 @@ impl Simulation {
             late_arrival_probability: 0.0,
             frame_interval_ms: 1,
             stopped_shard: None,
+            max_frame_count: usize::MAX,
             work_count,
             worker_module,
             new_connections,
@@ -255,9 +258,9 @@ impl Simulation {
             .extend(std::iter::from_fn(|| self.new_connections.next().now_or_never()?));
         let mut frames = BTreeMap::<usize, ServerFrame>::new();
         for index in 0..self.connections.len() {
-            while let Some(Some(frame)) =
-                tokio::task::unconstrained(self.connections[index].frames.next()).now_or_never()
-            {
+            for _ in 0..self.max_frame_count {
+                let next_frame = tokio::task::unconstrained(self.connections[index].frames.next());
+                let Some(Some(frame)) = next_frame.now_or_never() else { break };
                 frames.entry(index).or_default();
                 frame.requests.into_iter().for_each(|request| self.forward_request(index, request));
             }
