@@ -6,7 +6,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, HashMap},
+    collections::BTreeMap,
     net::IpAddr,
     sync::Arc,
     time::Duration,
@@ -14,7 +14,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
-use vatwork_types::TokenId;
+use vatwork_types::{TokenId, hashing::SeededHashMap};
 
 /// A lease that was created or renewed more recently is a transfer in progress, so an owner that has
 /// used its share waits for it.
@@ -59,7 +59,7 @@ struct Account {
 
 #[derive(Default)]
 struct Accounts {
-    by_owner: HashMap<Owner, Account>,
+    by_owner: SeededHashMap<Owner, Account>,
     total_usage: usize,
     last_lease_id: u64,
 }

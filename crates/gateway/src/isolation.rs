@@ -2,7 +2,11 @@
 //!
 //! A gRPC client changes nodes by itself, and its operator may need a node that is cut off.
 
-use std::{mem, time::Duration};
+use std::{
+    mem,
+    pin::{Pin, pin},
+    time::Duration,
+};
 
 use axum::{
     extract::{Request, State},
@@ -89,6 +93,24 @@ impl Gateway {
         }
     }
 
+    /// Refuses `request`, or stops waiting for it, while the node is cut off.
+    pub(crate) async fn run_unless_cut_off<T>(
+        &self,
+        request: Pin<&mut impl Future<Output = T>>,
+    ) -> Result<T, ApiError> {
+        let is_started = self.describe_isolation().is_none();
+        if is_started {
+            tokio::select! {
+                biased;
+                output = request => return Ok(output),
+                () = self.wait_for_isolation(Instant::now()) => {}
+            }
+        }
+        let message = self.format_isolation_message();
+        Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+            .with_unknown_outcome(is_started))
+    }
+
     /// `None` unless the isolation is total.
     pub(crate) fn describe_isolation(&self) -> Option<String> {
         (*self.0.isolation.borrow() == Isolation::Total).then(|| self.format_isolation_message())
@@ -104,27 +126,13 @@ impl Gateway {
     }
 }
 
-/// Middleware that refuses a request, or stops waiting for its answer, while the node is cut off.
+/// Middleware that applies [`Gateway::run_unless_cut_off`].
 pub(crate) async fn refuse_while_cut_off(
     State(gateway): State<Gateway>,
     request: Request,
     next: Next,
 ) -> Response {
-    let is_started = gateway.describe_isolation().is_none();
-    if is_started {
-        tokio::select! {
-            biased;
-            response = next.run(request) => return response,
-            () = gateway.wait_for_isolation(Instant::now()) => {}
-        }
-    }
-    ApiError::new(
-        StatusCode::SERVICE_UNAVAILABLE,
-        "unavailable",
-        gateway.format_isolation_message(),
-    )
-    .with_unknown_outcome(is_started)
-    .into_response()
+    gateway.run_unless_cut_off(pin!(next.run(request))).await.into_response()
 }
 
 #[cfg(test)]

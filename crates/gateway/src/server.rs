@@ -299,6 +299,9 @@ impl Server {
                 Ok(result) => result,
                 Err(error) => return error.into_response(),
             };
+        if let Some(route) = http::DirectRoute::match_request(&head) {
+            return route.serve_request(&self.gateway, &caller, &head, body).await;
+        }
         if head.uri.path() == "/healthz"
             && let Some(message) = self.gateway.describe_isolation()
         {

@@ -10,7 +10,7 @@ use vatwork_types::{ComponentId, ShardId, request::RequestError, session::Reques
 
 use super::{
     keyed_sessions::KEY_RETENTION,
-    message::{ApiResult, Head, JsonText, RequestTimes, build_invocation},
+    message::{ApiResult, Context, Head, JsonText, RequestTimes, build_invocation},
     submitted_command::SubmittedCommand,
     targets::Target,
 };
@@ -29,7 +29,17 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     Head(context, (name, method)): Head<(String, String)>,
     body: JsonText,
 ) -> ApiResult {
-    context.caller.check_name(&name)?;
+    perform_invocation(&context, &name, method, body, IS_ONE_WAY).await
+}
+
+pub(super) async fn perform_invocation(
+    context: &Context,
+    name: &str,
+    method: String,
+    body: JsonText,
+    is_one_way: bool,
+) -> ApiResult {
+    context.caller.check_name(name)?;
     let arguments = body.parse_arguments()?;
     if !arguments.slots.is_empty() {
         return Err(ApiError::from_invalid_input(
@@ -40,7 +50,7 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     let size = (REQUEST_OVERHEAD_BYTES + arguments.body.len()) as u32;
     let invocation = Invocation {
         client,
-        is_one_way: IS_ONE_WAY,
+        is_one_way,
         key: context.idempotency_key.clone(),
         method,
         arguments,
@@ -50,30 +60,30 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     // The component whose ended session may have saved the command, and the error that says so.
     let mut unknown_outcome = None;
     let submission = async {
-        let mut cached_target = targets.find_cached_target(client, &name, size).await?;
+        let mut cached_target = targets.find_cached_target(client, name, size).await?;
         while let Some(target) = cached_target {
-            invocation.check_key(&name, &target).await?;
+            invocation.check_key(name, &target).await?;
             let error = match invocation.perform(&target, true).await {
                 Err(failure) if invocation.can_repeat_after(&failure.error) => failure.error,
-                result => return invocation.check_conflict(&name, &target, result).await,
+                result => return invocation.check_conflict(name, &target, result).await,
             };
             if error.is_outcome_unknown() {
                 unknown_outcome = Some((target.component, error.clone()));
             }
             cached_target =
-                Box::pin(targets.replace_target(client, &name, &target, &error)).await?;
+                Box::pin(targets.replace_target(client, name, &target, &error)).await?;
         }
-        let component = Box::pin(client.resolve_name(&name)).await?;
-        let target = Box::pin(targets.get_or_open_target(client, &name, component)).await?;
+        let component = Box::pin(client.resolve_name(name)).await?;
+        let target = Box::pin(targets.get_or_open_target(client, name, component)).await?;
         // The key makes a repetition safe only on the same component.
         if let Some((_, error)) =
             unknown_outcome.as_ref().filter(|(component, _)| *component != target.component)
         {
             return Err(error.clone().into());
         }
-        invocation.check_key(&name, &target).await?;
+        invocation.check_key(name, &target).await?;
         let result = Box::pin(invocation.perform(&target, false)).await;
-        invocation.check_conflict(&name, &target, result).await
+        invocation.check_conflict(name, &target, result).await
     };
     let (command, outcome) = submission.await.map_err(|error| match unknown_outcome {
         Some(_) => error.with_unknown_outcome(true),
@@ -201,9 +211,10 @@ impl Invocation<'_> {
         shard: ShardId,
         is_target_cached: bool,
     ) -> Result<SubmittedCommand, SubmissionFailure> {
-        let root = &match self.key {
-            Some(_) => target.keyed_sessions.get_root(self.client, shard).await?,
-            None => target.root.clone(),
+        let root = match self.key {
+            Some(_) if shard == target.host => target.get_keyed_root(self.client).await?,
+            Some(_) => &Box::pin(target.keyed_sessions.get_root(self.client, shard)).await?,
+            None => &target.root,
         };
         let permit = target.reserve_bytes(self.size)?;
         let command = build_invocation(

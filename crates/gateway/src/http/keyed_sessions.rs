@@ -86,9 +86,11 @@ impl KeyedSessions {
         host: ShardId,
         key: &str,
     ) -> Result<Option<ComponentId>> {
-        let Some(earlier) =
-            self.predecessors.find_result(client, self.component, host, key).await?
-        else {
+        if self.predecessors.is_empty() {
+            return Ok(None);
+        }
+        let search = Box::pin(self.predecessors.find_result(client, self.component, host, key));
+        let Some(earlier) = search.await? else {
             return Ok(None);
         };
         let location = self.find_own_result(client, host, key).await?.unwrap_or(earlier);

@@ -80,6 +80,17 @@ impl RequestTimes {
 }
 
 impl Context {
+    pub fn from_head(gateway: &Gateway, caller: Arc<Caller>, parts: &Parts) -> ApiResult<Self> {
+        check_head(parts)?;
+        let idempotency_key = parts.headers.get(IDEMPOTENCY_KEY).map(parse_key).transpose()?;
+        let arrival_time = match parts.extensions.get() {
+            Some(&ArrivalTime(time)) => time,
+            None => gateway.0.stalls.estimate_arrival_time(Instant::now()),
+        };
+        let times = RequestTimes::new(arrival_time, parts.headers.get(FIRST_ATTEMPT_HEADER))?;
+        Ok(Self { gateway: gateway.clone(), caller, idempotency_key, times })
+    }
+
     pub async fn get_local_client(&self) -> ApiResult<&LocalClient> {
         Ok(self.gateway.get_local_client(&self.caller).await?)
     }
@@ -91,16 +102,8 @@ impl<P: DeserializeOwned + Send> FromRequestParts<Gateway> for Head<P> {
     async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> ApiResult<Self> {
         let Path(parameters) =
             Path::from_request_parts(parts, gateway).await.map_err(ApiError::from_invalid_input)?;
-        check_head(parts)?;
         let caller = parts.extensions.remove().expect("the server authenticates every request");
-        let idempotency_key = parts.headers.get(IDEMPOTENCY_KEY).map(parse_key).transpose()?;
-        let arrival_time = match parts.extensions.get() {
-            Some(&ArrivalTime(time)) => time,
-            None => gateway.0.stalls.estimate_arrival_time(Instant::now()),
-        };
-        let times = RequestTimes::new(arrival_time, parts.headers.get(FIRST_ATTEMPT_HEADER))?;
-        let context = Context { gateway: gateway.clone(), caller, idempotency_key, times };
-        Ok(Self(context, parameters))
+        Ok(Self(Context::from_head(gateway, caller, parts)?, parameters))
     }
 }
 
@@ -153,7 +156,7 @@ impl FromRequest<Gateway> for JsonText {
 }
 
 impl JsonText {
-    fn new(body: Bytes) -> Self {
+    pub fn new(body: Bytes) -> Self {
         Self(if body.is_empty() { Bytes::from_static(b"{}") } else { body })
     }
 

@@ -2,6 +2,7 @@
 
 mod body;
 mod components;
+mod direct_route;
 mod error;
 mod key_deadlines;
 mod key_search;
@@ -24,6 +25,7 @@ use axum::{
     routing::{delete, get, post},
 };
 pub(crate) use body::{check_encodings, discard_body, read_body};
+pub(crate) use direct_route::DirectRoute;
 pub use error::ApiError;
 pub(crate) use key_deadlines::KeyDeadlines;
 pub(crate) use key_search::{may_store_keys, query_key};

@@ -26,6 +26,10 @@ impl Predecessors {
         Ok(Self { name: name.to_owned(), components: components.into() })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.components.lock().is_empty()
+    }
+
     /// The result of `key` that the newest predecessor leads to. Removes those that can lead to none which the keys of
     /// `current`, in `host`, do not.
     pub async fn find_result(

@@ -23,6 +23,7 @@ use vatwork_api::ClientRequest;
 use vatwork_client::{Client, Error, Reference, Result, Session, SessionOptions};
 use vatwork_types::{
     ComponentId, ShardId,
+    hashing::SeededHashMap,
     overload::Cause,
     request::RequestError,
     session::{Capability, RequestOptions, SessionOperation},
@@ -47,7 +48,7 @@ pub(crate) struct Targets(Arc<Mutex<Tables>>);
 #[derive(Default)]
 struct Tables {
     /// By component name.
-    targets: HashMap<String, Arc<OnceCell<Arc<Target>>>>,
+    targets: SeededHashMap<String, Arc<OnceCell<Arc<Target>>>>,
     /// A session closes when the last of its targets is evicted.
     sessions: HashMap<ShardId, Weak<SessionCell>>,
     /// When each shard last answered a look-up.
@@ -62,6 +63,8 @@ pub(super) struct Target {
     pub root: Reference,
     _session: Arc<SessionCell>,
     pub keyed_sessions: Arc<KeyedSessions>,
+    /// The root that `keyed_sessions` has for `host`.
+    keyed_root: OnceCell<Reference>,
     /// Set after `host` has refused this target: the one in the new host, if the component has moved.
     replacement: OnceCell<Option<Arc<Target>>>,
     /// Held during [`Targets::confirm_host`], so that waiting requests share its look-up.
@@ -232,6 +235,7 @@ impl Targets {
             root,
             _session: session,
             keyed_sessions,
+            keyed_root: OnceCell::new(),
             replacement: OnceCell::new(),
             confirmation_lock: Default::default(),
             unsaved_bytes: Arc::new(Semaphore::new(MAX_UNSAVED_BYTES)),
@@ -304,9 +308,15 @@ impl Target {
         self.unsaved_bytes.clone().try_acquire_many_owned(byte_count).or(Err(TARGET_FULL.into()))
     }
 
+    /// The root in the keyed session in `host`.
+    pub async fn get_keyed_root(&self, client: &Client) -> Result<&Reference> {
+        let get_root = || Box::pin(self.keyed_sessions.get_root(client, self.host));
+        self.keyed_root.get_or_try_init(get_root).await
+    }
+
     /// Fails with `NotFound` if the component has moved or ended, so that its name can have another one.
     pub async fn verify_binding(&self, client: &Client) -> Result<()> {
-        let session = self.keyed_sessions.get_root(client, self.host).await?.get_session().get_id();
+        let session = self.get_keyed_root(client).await?.get_session().get_id();
         let options = RequestOptions { is_target_cached: true, ..RequestOptions::default() };
         let operation = SessionOperation::Import(Capability::Root(self.component));
         client
