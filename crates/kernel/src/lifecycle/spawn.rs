@@ -94,7 +94,9 @@ impl Kernel {
         self.store.mark_absent(FreedRootKindKey(component));
         self.store.mark_absent(DeciderKey(component));
         self.store.mark_absent(PinnedComponentKey(component));
-        self.set_pinned(component, matches!(arguments.placement, Placement::Shard(_)));
+        if matches!(arguments.placement, Placement::Shard(_)) {
+            self.set_pinned(component, true);
+        }
         self.create_reference_tree(self.get_component_id(component));
         if let Some(ancestry) = ancestry {
             self.add_tree_member(component, ancestry);

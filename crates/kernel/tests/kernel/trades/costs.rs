@@ -93,5 +93,5 @@ fn exit_writes_and_scans_nothing_for_the_tables_that_its_component_has_not_used(
         exchange.client.run_until_idle();
         state.read_count.get() - previous_count
     });
-    assert!(read_count <= 45, "read_count={read_count}");
+    assert!(read_count <= 44, "read_count={read_count}");
 }
