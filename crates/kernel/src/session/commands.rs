@@ -117,7 +117,7 @@ impl Kernel {
         // for the successor. A resend must get its answer, or it would run on the successor too.
         if is_stale
             && let CommandId::Key(key) = &id
-            && self.store.get(CachedTraceKey(session, key.clone())) != Some(&trace)
+            && self.find_cached_trace(session, key) != Some(trace)
         {
             return Err(create_stale_target_error());
         }

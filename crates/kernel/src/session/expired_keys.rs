@@ -73,6 +73,7 @@ impl Kernel {
         if self.get_service_time_us() < end_us {
             let alarm =
                 self.schedule_alarm_at(session, end_us, Alarm::RemoveExpiredKey(key.clone()));
+            self.sessions.expiry_bounds.add_expiry(session, &key, time_us);
             self.store.insert(ExpiredKey(session, key), Expiry { time_us, alarm });
         }
     }
@@ -109,9 +110,20 @@ impl Kernel {
         if key_deadline.saturating_add(margin.as_micros() as u64) <= self.get_service_time_us() {
             return true;
         }
-        let expiry = self.store.get(ExpiredKey(session, key.to_owned()));
-        let time_us = expiry.map(|expiry| expiry.time_us);
-        time_us.is_some_and(|time_us| key_deadline <= self.add_retention(session, time_us))
+        let max_time_us = (self.sessions.expiry_bounds.get_max_time_us(session, key))
+            .max(self.clock.get_max_inherited_time_us());
+        debug_assert!(self.find_expiry_time_us(session, key).is_none_or(|us| us <= max_time_us));
+        key_deadline <= self.add_retention(session, max_time_us)
+            && (self.find_expiry_time_us(session, key))
+                .is_some_and(|time_us| key_deadline <= self.add_retention(session, time_us))
+    }
+
+    fn find_expiry_time_us(&mut self, session: HolderId, key: &str) -> Option<u64> {
+        let row_key = ExpiredKey(session, key.to_owned());
+        let time_us = self.store.get(row_key.clone()).map(|expiry| expiry.time_us);
+        // The absence of every new key would otherwise fill the cache.
+        self.store.evict_row(row_key);
+        time_us
     }
 
     /// Removes `key`, unless the retention has been raised since its expiry.

@@ -2,10 +2,12 @@
 
 mod admin_records;
 mod audited_arguments;
+mod cached_traces;
 pub mod claims;
 pub mod closing;
 mod commands;
 pub mod expired_keys;
+mod expiry_bounds;
 mod fencing;
 pub mod gaps;
 mod lifecycle;
@@ -53,6 +55,7 @@ const REQUEST_COST_NS: u64 = 500;
 pub struct Sessions {
     activities: FxHashMap<HolderId, SessionActivity>,
     admitted_traces: predecessors::AdmittedTraces,
+    expiry_bounds: expiry_bounds::ExpiryBounds,
     tokens: tokens::Tokens,
     reply_budget: reply_budget::ReplyBudget,
 }

@@ -21,7 +21,7 @@ use crate::{
     references::bodies::{ResultSlot, iter_outcome_bodies},
     storage::{
         KeyRange,
-        rows::{Alarm, CommandResult, CommandState, Garbage, Subscription},
+        rows::{CommandResult, CommandState, Garbage, Subscription},
         schema::{CachedTraceKey, ImportNameKey, KeyedUseKey, ResultKey, SessionKey},
     },
     transaction::check_limit,
@@ -128,7 +128,7 @@ impl Kernel {
                 self.record_unconfirmed_result(&ResultKey(session, id.clone()));
             }
             let retention = self.get_idle_timeout(session);
-            let alarm = Alarm::ExpireResult(id.clone());
+            let alarm = self.create_expiry_alarm(session, &id);
             result.alarm = Some(self.schedule_alarm(session, retention, alarm));
             self.adjust_keyed_uses(session, &result, 1);
             result.iter_names().for_each(|name| self.mark_shared_name(session, *name));
@@ -310,7 +310,10 @@ impl Kernel {
             };
             self.answer_pending_reply(pending, response);
         }
+        let keyed_id = matches!(id, CommandId::Key(_)).then(|| id.clone());
         self.store_result(session, id, CommandResult { state, ..result });
+        // Only a repeat reads a keyed result before its expiry, whereas a numbered one is soon discarded.
+        keyed_id.into_iter().for_each(|id| self.store.evict_row(ResultKey(session, id)));
     }
 
     /// Copies a settled promise's outcome into the session. A watch above a quota is invalid.

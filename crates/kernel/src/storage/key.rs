@@ -307,7 +307,7 @@ impl KeyRange {
 }
 
 pub fn encode_prefix<K: Key>(prefix: &impl KeyPart) -> Vec<u8> {
-    let mut output = Vec::with_capacity(32);
+    let mut output = Vec::with_capacity(64);
     output.push(K::TAG);
     prefix.write_to(&mut output);
     output

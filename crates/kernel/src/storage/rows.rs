@@ -332,6 +332,8 @@ pub enum Alarm {
     RemoveSpawnKey(HolderId, String),
     ReviewExitRecord(HolderId),
     RenewClaim(String),
+    /// Like `ExpireResult` for this key. It stands for the key's row of `cached_traces`.
+    ExpireTracedResult(String, vatwork_types::TraceId),
 }
 
 /// A FIFO queue within a component's inbox.

@@ -244,7 +244,7 @@ define_tables! {
     /// The deadlines of components, in service time: timers, and the ends of back-offs.
     103 Lazy Translated Deleted timers: TimerKey(component: HolderId, time_us: u64, name: LocalName) => Alarm;
     /// The deadlines of sessions. `is_session` is false only before format version 3.
-    17 Lazy Adjusted Edited alarms: AlarmKey(
+    17 Bulk Adjusted Edited alarms: AlarmKey(
         is_session: bool, time_us: u64, holder: HolderId, name: LocalName
     ) => Alarm;
 
@@ -271,10 +271,10 @@ define_tables! {
     /// Finds the session that a token opened with a key in format version 1.
     23 Lazy Stays Edited session_index: SessionIndexKey(token: TokenId, key: String) => HolderId;
     24 Lazy Stays Edited results: ResultKey(session: HolderId, command: CommandId) => CommandResult;
-    /// The trace ID of the submission that stored a key's result, if its target was cached.
+    /// The trace ID of the submission that stored a key's result, if its target was cached, unless the result's alarm has it.
     148 Bulk Stays Edited cached_traces: CachedTraceKey(session: HolderId, key: String) => TraceId;
     /// The [idempotency keys](crate::keys) of the messages that this shard's components have received.
-    236 Lazy Copied Retained used_keys: UsedKeyKey(scope: ComponentId, hash: KeyHash) => crate::keys::StoredKey;
+    236 Bulk Copied Retained used_keys: UsedKeyKey(scope: ComponentId, hash: KeyHash) => crate::keys::StoredKey;
     /// The number of each client's rows in `used_keys`. Never 0.
     213 Lazy Adjusted Retained key_counts: KeyCountKey(client: ClientId) => u64;
     /// The scope of each component that has replaced another under a name. It outlasts the component's keys.

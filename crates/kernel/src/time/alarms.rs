@@ -104,6 +104,14 @@ impl Kernel {
         (time_us, name)
     }
 
+    pub(crate) fn find_alarm(
+        &mut self,
+        holder: HolderId,
+        (time_us, name): AlarmHandle,
+    ) -> Option<&Alarm> {
+        self.store.get(create_key((time_us, holder, name)))
+    }
+
     pub(crate) fn cancel_alarm(&mut self, holder: HolderId, (time_us, name): AlarmHandle) {
         self.alarms.sessions.loaded.remove(&(time_us, holder, name));
         self.store.delete(create_key((time_us, holder, name)));
@@ -157,6 +165,9 @@ impl Kernel {
         match self.store.remove(create_key(id)) {
             Some(Alarm::CheckIdleSession) => self.check_idle_session(holder),
             Some(Alarm::ExpireResult(command)) => self.expire_result(holder, command),
+            Some(Alarm::ExpireTracedResult(key, trace)) => {
+                self.expire_traced_result(holder, key, trace);
+            }
             Some(Alarm::RemoveExpiredKey(key)) => self.check_expired_key(holder, key),
             Some(Alarm::RenewClaim(key)) => self.renew_claim(holder, key),
             Some(Alarm::RemoveUsedKey(scope, hash)) => self.expire_used_key(scope, hash),

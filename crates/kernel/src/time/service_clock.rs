@@ -81,6 +81,11 @@ impl ServiceClock {
         self.takeover_us
     }
 
+    /// No earlier leader has committed a write after this service time.
+    pub fn get_max_inherited_time_us(&self) -> u64 {
+        self.takeover_us + RESOLUTION_US
+    }
+
     /// When the service time reaches `time_us` under this leader.
     pub fn to_monotonic(&self, time_us: u64) -> MonotonicTime {
         MonotonicTime(self.takeover_time.0.saturating_add(time_us.saturating_sub(self.initial_us)))

@@ -1,5 +1,6 @@
 //! Several processes, tokens and sessions that use one shard.
 
+mod cached_traces;
 mod fencing;
 mod keys;
 mod moves;
