@@ -37,6 +37,7 @@ open bugs.
 - [What a connection can make a node hold](design/connection-budgets.md)
 - [The directory of a continuous backup](design/continuous-backup.md)
 - [Five voters for the control group](design/control-voters.md)
+- [The cost of a keyed HTTP call](design/cost-of-a-key.md)
 - [The kernel's cost of a trade](design/cost-of-a-trade.md)
 - [The cost of flushes and reference trees at 80 shards](design/cost-of-flushes.md)
 - [What the safety changes of 0.2 cost](design/cost-of-safety.md)
@@ -193,6 +194,7 @@ open bugs.
 - [Unordered timers have their own lane](design/unordered-timers.md)
 - [A restart hid a dead letter from the alert](design/unreported-dead-letters.md)
 - [Tail latency during the hub upgrade](design/upgrade-tail-latency.md)
+- [What a hop between shards waits for](design/what-a-hop-waits-for.md)
 - [Where the time goes on 80 machines](design/where-the-time-goes.md)
 - [One measure of load](design/worker-load.md)
 

@@ -4,13 +4,7 @@
 //! evicts the oldest lease of the owner that holds most, which closes that lease's connection. So
 //! an owner can displace only itself or a larger one. See `journal/design/connection-budgets.md`.
 
-use std::{
-    cmp::Reverse,
-    collections::BTreeMap,
-    net::IpAddr,
-    sync::Arc,
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};

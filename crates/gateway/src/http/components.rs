@@ -70,8 +70,7 @@ pub(super) async fn perform_invocation(
             if error.is_outcome_unknown() {
                 unknown_outcome = Some((target.component, error.clone()));
             }
-            cached_target =
-                Box::pin(targets.replace_target(client, name, &target, &error)).await?;
+            cached_target = Box::pin(targets.replace_target(client, name, &target, &error)).await?;
         }
         let component = Box::pin(client.resolve_name(name)).await?;
         let target = Box::pin(targets.get_or_open_target(client, name, component)).await?;

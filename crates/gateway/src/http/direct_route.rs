@@ -66,7 +66,10 @@ mod tests {
     fn only_a_post_to_a_method_with_a_plain_path_bypasses_the_router() {
         for (path, is_one_way) in [("bank/call/pay", false), ("bank/send/pay?x=1", true)] {
             let expected = DirectRoute { name: "bank", is_one_way, method: "pay" };
-            assert_eq!(DirectRoute::match_request(&create_head(Method::POST, path)), Some(expected));
+            assert_eq!(
+                DirectRoute::match_request(&create_head(Method::POST, path)),
+                Some(expected)
+            );
             assert_eq!(DirectRoute::match_request(&create_head(Method::GET, path)), None);
         }
         for path in [

@@ -28,6 +28,8 @@ impl ExpiryBounds {
     }
 
     pub fn get_max_time_us(&self, session: HolderId, key: &str) -> u64 {
-        self.0.get(compute_slot_index(session, key)).map_or(0, |time_s| u64::from(*time_s) * US_PER_S)
+        self.0
+            .get(compute_slot_index(session, key))
+            .map_or(0, |time_s| u64::from(*time_s) * US_PER_S)
     }
 }
