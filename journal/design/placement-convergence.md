@@ -41,7 +41,7 @@ Each row adds to the one above. The ranges are over six seeds, or 18 where marke
 | The set-up also lists accounts in a second registry, so up to 21 registries join the hub. One that has lost its peers leaves (18). | 4,200 to 6,300 | 81 to 95% |
 | A small rise before the first move (18) | 5,600 to 6,500 | 90 to 95% |
 | Evidence follows a peer (18) | 5,800 to 6,700 | 94 to 95% |
-| A least chance of 15% instead of 10% (18) | 5,600 to 6,300, and once 6,661 | 94 to 95% |
+| A least chance of 15% instead of 10%, and 25 s of imbalance (18) | 5,550 to 6,350, and once 6,675 | 94 to 95% |
 
 ## On 80 machines
 
@@ -62,7 +62,7 @@ until it answered or their timeout of 250 ms. A trade can meet the stall and the
 
 ## What failed
 
-- **A time constant for the evidence.** With 60 s, or with a bound on the weight, rarely used components never had enough evidence to stay put. With every trade across markets, 650 moved in the last 120 s of the survey, against 84 before and 28 now.
+- **A time constant for the evidence.** With 60 s, or with a bound on the weight, rarely used components never had enough evidence to stay put. With every trade across markets, 650 moved in the last 120 s of the survey, against 84 before and 27 now.
 - **Counting rounds instead of time for the rise,** to hasten the Zipf tail, gained at most 0.4 points of local messages after 120 s, for 50 to 280 more moves.
 - **Deferring all arrivals while a group waits to leave** deadlocked three shards whose groups were bound for each other. A shard now defers only while its group makes progress.
 - **The first members of a moving group** looked like a growing group, or like one that its source attracts, and went on to other shards. One market ended in nine.
