@@ -166,6 +166,7 @@ open bugs.
 - [Review of the speed changes and of changed fault tests](design/speed-change-review.md)
 - [The stalls and the tail on 80 machines](design/stability-on-80-machines.md)
 - [Detecting a shard that makes no progress](design/stall-detection.md)
+- [Telling a stall from an overload](design/stalls-and-overloads.md)
 - [Standby connections](design/standby-connections.md)
 - [Bounding an upgrade's `start`](design/start-budget.md)
 - [Leaders on starved machines](design/starved-leaders.md)
@@ -364,7 +365,7 @@ open bugs.
 - [A parameter's large defaults blocked upgrades](bugs/large-parameter-defaults.md)
 - [Large records blocked the rebuild of a 0.1 module](bugs/large-records-block-rebuild.md)
 - [A late discard deleted the keys of a reopened session](bugs/late-discard-of-keys.md)
-- [Refusals for a hot account can start late](bugs/late-refusals-at-hot-account.md)
+- [Refusals for a hot account started late](bugs/late-refusals-at-hot-account.md)
 - [Late subscriptions withheld a proof](bugs/late-subscriptions-withhold-proof.md)
 - [Timers ran up to 74 s late](bugs/late-timers.md)
 - [Later results extend a join's timeout](bugs/later-results-extend-join-timeout.md)
@@ -587,6 +588,7 @@ open bugs.
 - [An upgrade changed the default of the second type that shares an entry name](bugs/shared-entry-defaults.md)
 - [A map's entry vanished if another map's key had its variant](bugs/shared-key-variants.md)
 - [One client's HTTP sends held every HTTP caller of a component](bugs/shared-lane-credit.md)
+- [A slow second cost callers 3 to 5 s](bugs/short-overload-stalls-callers.md)
 - [A stage that ran out of targets skipped its soak](bugs/short-stage-skips-soak.md)
 - [A SIGTERM during a repair was lost](bugs/sigterm-in-repair.md)
 - [Alerts that stayed silent](bugs/silent-alerts.md)

@@ -1,7 +1,7 @@
-# Refusals for a hot account can start late
+# Refusals for a hot account started late
 
-**Open.** `admitted_trades_meet_their_deadline_at_a_hot_account` failed in 2 of 6 runs of `43ed1bef`. Once it was deterministic, it failed with 13 of 24 seeds.
-It keeps seed 0, which passes, and all its limits. Seed 2, which has the lowest goodput, is an expected failure. No seed matches [the recorded onset latency of 954 ms](../design/entry-points.md#in-simulation).
+**[Fixed](#fix). Found by** a model that examined a failing run. `admitted_trades_meet_their_deadline_at_a_hot_account` failed in 2 of 6 runs of `43ed1bef`. Once it was deterministic, it failed with 13 of 24 seeds.
+Release 0.4 kept seed 0, which passed, and had seed 2 as an expected failure. No seed matched [the recorded onset latency of 954 ms](../design/entry-points.md#in-simulation).
 
 ## The nondeterminism
 
@@ -64,7 +64,11 @@ We suspect two mechanisms:
 
 `a14fe58f`, with the same change to the simulation, gives identical figures for all 24 seeds.
 
-## Possible fix, not tried
+## Fix
 
-Judge an entry point by the sum of the delays along its trace, so that a divided backlog is detected as early as one queue. Separately, let a window return to its measured
-completion rate times 100 ms once its calls are answered within that time. The second alone would remove the dip, but not the bystanders' refusals.
+A trace of the queues confirmed the first suspicion. With seed 2, two shards' pending spawns reached 855 and 996 ms after 0.3 s and then shrank, because the backlog moved to the hubs and to a third shard.
+No queue was overloaded before 1.2 s. The second suspicion was too weak: the window's recovery, without earlier refusals, only raised the steady goodput from 763 to 799 trades/s.
+An admitted trade leaves the account two more deliveries, so the excess of the onset is paid for seconds later. A sum of the delays along the trace would have stayed nearly flat.
+
+The entry's shard now [watches the number of its target's unanswered calls](../design/stalls-and-overloads.md). All 24 seeds passed with the test's limits unchanged, and the slowest trade took 1,046 ms.
+After a later correction only the six seeds that the test now runs were repeated. Five of them are in bold above.
