@@ -25,7 +25,21 @@ The first start of 0.5 converts the file atomically, before it raises the store'
 
 **Cost.** One more sync at each start. A damaged slot and a power loss together can make an intact log count as damaged.
 
+## A frame that did not swap the slots
+
+A model acting as tester broke this fix on real processes, with one node and only sole replicas. We had claimed that its case needs a node that also has replicated shards, and that it cannot be detected. Both claims were wrong.
+
+**Cause.** A frame without entries, such as a truncation's, does not sync the position. The next commit overwrote the same slot, so the older slot was two frames behind. With that commit and its slot zeroed,
+the log ended beyond the valid slot, as after a power loss, and the node served without the call. A start whose slots both preceded the log's end had the same gap.
+
+**Fix.** Before a frame with unreplicated entries is recorded, the position of its start is synced, and a start records the log's end if neither slot has it. The slots then hold both ends of that frame.
+The invariant is unchanged, and so is the check at a start, so a power loss still stops no node.
+
+**Test.** `erased_commit_and_slot_are_reported_after_frames_that_did_not_sync_the_position`. It was not run without the fix, and the tester's script, which showed the bug, was not run with it.
+
+**Cost.** One more sync for a sole replica's commit that follows any other frame. That is rare on a node with only sole replicas, and can be each such commit on one that also has replicated shards. It was not measured.
+
 ## What cannot be detected
 
-A position file that is replaced by an older valid one, together with the log's end, is the disk of an earlier time. So is damage to the newer slot and to only the last of several frames since the older one,
-which needs a node that also has replicated shards: it equals a power loss before that frame. Damage to both before the upgrade is converted as an invalid file of 0.4.
+A position file that is replaced by an older valid one, together with the log's end, is the disk of an earlier time. Damage to the newer slot and to a last frame without unreplicated entries
+can equal a power loss before that frame. Damage to both before the upgrade is converted as an invalid file of 0.4.

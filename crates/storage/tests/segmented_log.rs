@@ -365,6 +365,39 @@ fn erased_commit_is_reported_although_its_synced_position_is_damaged_too() {
 }
 
 #[test]
+fn erased_commit_and_slot_are_reported_after_frames_that_did_not_sync_the_position() {
+    for (frame_count, has_restart) in [(1, false), (2, false), (1, true), (2, true)] {
+        let directory = create_directory();
+        let path = directory.path();
+        let mut log = open_log(path);
+        for index in 1..=frame_count {
+            commit_batches(&log, [create_append_batch(SHARDS[1], index)]);
+        }
+        let start_offset = log.get_statistics().written_bytes as usize;
+        if has_restart {
+            // A power loss reverts the unsynced slot.
+            drop(log);
+            reset_synced_position(path, false).unwrap();
+            log = open_log(path);
+        }
+        let batch = create_append_batch(SHARDS[1], frame_count + 1);
+        log.create_handle(|| ()).submit_unreplicated_batch(batch);
+        drop(log);
+        for range in SLOT_RANGES {
+            let mut files = read_files(path);
+            files.first_entry().unwrap().get_mut()[start_offset..].fill(0);
+            let mut position = fs::read(path.join(POSITION_FILE_NAME)).unwrap();
+            position[range.clone()].fill(0);
+            files.insert(POSITION_FILE_NAME.into(), position);
+            assert!(
+                is_reported_as_damaged(&files),
+                "frame_count={frame_count} has_restart={has_restart} range={range:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn power_loss_that_invalidates_the_written_slot_and_the_end_marker_is_not_damage() {
     let states = record_log_states(4);
     for [(_, synced_position), (intact_files, position)] in states.array_windows() {

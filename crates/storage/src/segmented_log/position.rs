@@ -3,7 +3,8 @@
 //!
 //! It has two slots in separate pages, each with a segment number, an offset and their CRC-32,
 //! little-endian. One is overwritten after each sync of the log. The file is itself synced only for
-//! entries that no other replica has, and when the log closes. The slots then swap roles.
+//! entries that no other replica has, and when the log closes. The slots then swap roles. The frame
+//! of such entries is recorded only once its start is, so its loss shows in either slot alone.
 //!
 //! Invariant: a slot is overwritten only while the other one is durable, and the log is durable
 //! beyond that one's position. So a power loss leaves a valid slot, and invalidates the other only
@@ -74,7 +75,8 @@ pub(super) struct PositionFile {
 }
 
 impl PositionFile {
-    /// Writes `end`, up to which the log must be durable, to each invalid slot.
+    /// Writes `end`, up to which the log must be durable, to each invalid slot, or else to the older one if both
+    /// precede it.
     pub fn open(directory: &Path, end: LogPosition) -> io::Result<Self> {
         let path = directory.join(FILE_NAME);
         let file = File::options().write(true).create(true).truncate(false).open(path)?;
@@ -86,7 +88,12 @@ impl PositionFile {
         // A killed process can have left an unsynced slot.
         file.sync_data()?;
         sync_directory(directory)?;
-        Ok(Self { file, slot_index: usize::from(slots[1] < slots[0]), has_unsynced_write: false })
+        let slot_index = usize::from(slots[1] < slots[0]);
+        let mut position_file = Self { file, slot_index, has_unsynced_write: false };
+        if !slots.contains(&Some(end)) {
+            position_file.write_position(end)?;
+        }
+        Ok(position_file)
     }
 
     /// The log must be durable up to `position`, which must exceed the earlier ones.
@@ -96,8 +103,10 @@ impl PositionFile {
     }
 
     pub fn sync_position(&mut self) -> io::Result<()> {
-        self.file.sync_data()?;
-        self.slot_index ^= usize::from(std::mem::take(&mut self.has_unsynced_write));
+        if std::mem::take(&mut self.has_unsynced_write) {
+            self.file.sync_data()?;
+            self.slot_index ^= 1;
+        }
         Ok(())
     }
 }

@@ -92,6 +92,10 @@ impl LogWriter {
             record_bytes = self.frame.len() - records_offset;
             self.write_frame(first_segment_number)?;
             let position = LogPosition::from_index(&self.shared.index.read());
+            if group.has_unreplicated_batch {
+                // Keeps the start of this frame, so that `position` goes to the other slot.
+                self.position_file.sync_position()?;
+            }
             self.position_file.write_position(position)?;
             if group.has_unreplicated_batch {
                 self.position_file.sync_position()?;
