@@ -481,6 +481,7 @@ open bugs.
 - [`cluster recover` waits for the control group's restarted sole voter](bugs/recovery-waits-for-restarted-sole-voter.md)
 - [A voter that was created again could restart its shard empty](bugs/recreated-voter.md)
 - [A redelivered spawn to a promise escaped its tree](bugs/redelivered-pipelined-spawn.md)
+- [A redelivered proof passed the terminated component's result](bugs/redelivered-proof-passes-result.md)
 - [A redelivered spawn escaped its tree](bugs/redelivered-spawn.md)
 - [A redelivered proof overtook redelivered payments](bugs/redelivery-order.md)
 - [A redelivered letter with a proof fell behind later letters](bugs/redelivery-reorders-proof.md)

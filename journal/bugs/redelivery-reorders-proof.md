@@ -6,9 +6,9 @@
 
 **Cause.** Letters share the lane of notifications, which keeps their order. One with a proof went to its requester's lane instead, so that it could wait for a join that completes in the former.
 
-**Fix.** Only a letter whose cause is a wait for a join still does. Any other had passed its flush and its joins before it failed. The cause is recognized by its text, which the letters of 0.4's timeout have too.
-Deciding by the present joins was rejected: that needs a flush, during which the later letters would have to wait somewhere.
+**Fix.** All letters share a lane of their own, in which one with a proof can wait. The first fix kept them in the lane of notifications, and [caused a worse bug](redelivered-proof-passes-result.md).
 
 **Test.** `redelivered_message_with_a_proof_keeps_its_order_among_the_letters` failed without the fix, and replaces the script, which held in both of its modes.
+The tester found it narrower than the script, so `letter_with_a_proof_precedes_the_later_letters_and_the_proof_of_its_sender` adds the sender's proof and the running escrow.
 
-**Cost.** None. Later letters still pass a message that an operator has skipped at a join, as later messages did at the skip.
+**Cost.** That of [the second fix](redelivered-proof-passes-result.md).

@@ -9,5 +9,6 @@
 **Fix.** They are read in the opposite order: outbox, flow queues, messages that are held for a move, and the queues of promises.
 
 **Test.** `letters_of_a_sender_with_a_backlog_are_in_the_order_of_its_messages` failed without the fix, and replaces the script, which held.
+The tester found that it checked only the first letter's cause. Like the script, it now redelivers all letters, and compares the order of their deliveries.
 
 **Cost.** None. Letters that 0.4 has made keep their order.

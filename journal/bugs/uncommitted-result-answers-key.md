@@ -34,5 +34,9 @@ The same holds for the inbox and the dead letters of a component that has moved 
 **Fix.** Those messages get no letter, unless their target was lost. The sender must have a row in the stale replica, because a redelivery is sent from the letter's shard under its requester's name.
 
 **Test.** `stale_message_gets_no_letter_if_its_sender_and_its_target_have_moved_to_survivors` failed without the fix, and replaces the script, which held.
+The tester found that it has only committed messages. `message_that_a_deposed_leader_never_committed_gets_no_letter` has the script's case, and was not run without the fix.
 
 A letter from a lost sender can still be of a delivery that never committed. No intact state contradicts it, and its cause says that its delivery is unknown.
+
+**An open lead,** from the same tester, and not reproduced. A survivor's message that the lost shard had not acknowledged always gets a letter. It may have reached its target's inbox and moved on with that component,
+so that a redelivery repeats it. Omitting such letters is no fix: a message that arrived after the move, or never, looks the same to the replacement, and would be lost. The letter's cause says that its delivery is unknown.

@@ -16,7 +16,6 @@ use crate::{
     Kernel,
     identity::{HolderId, Identity, Message, Sender},
     keys::is_repeat_cause,
-    ordering::proofs::INCOMPLETE_JOIN,
     quota::{get_dead_letter_charge, payers::Payer},
     storage::{
         rows::{Component, Event, Lane, StoredDeadLetter},
@@ -48,11 +47,6 @@ pub fn describe_reason<N>(reason: &Reason<N>) -> String {
         _ => return reason.get_kind_name().to_owned(),
     };
     truncate_text(format!("{}: {detail}", reason.get_kind_name()))
-}
-
-/// Whether `cause` is that of a message whose wait for a join was ended by a skip, or by the timeout of release 0.4.
-fn is_join_cause(cause: &str) -> bool {
-    cause.starts_with("failed: ") && cause.contains(INCOMPLETE_JOIN)
 }
 
 impl Kernel {
@@ -118,9 +112,8 @@ impl Kernel {
     /// Sends the dead letter again, as a new message from `requester`. A component's spawn keeps
     /// its sender, and so its tree. A refused letter is kept unchanged.
     ///
-    /// The letters for `component` itself join its notification lane. So they keep the order of
-    /// their redelivery, and precede any termination proof or timer that arrives later. The exception
-    /// is a message that was skipped while it waited for a join, which waits for it again.
+    /// The letters for `component` itself join [`Lane::Redeliveries`]. So they keep the order of
+    /// their redelivery, and precede any termination proof or timer that arrives later.
     pub(crate) fn redeliver_dead_letter(
         &mut self,
         component: HolderId,
@@ -137,7 +130,6 @@ impl Kernel {
                            key: discard the dead letter, and use a new key for a new message";
             return Err(ServiceError::StartFailed { message: message.to_owned() });
         }
-        let is_join_wait = letter.is_some_and(|letter| is_join_cause(&letter.summary.cause));
         let (is_recipient, parent) =
             match &letter.ok_or(ServiceError::UnknownDeadLetter { sequence })?.event {
                 Event::Message(message) if message.target == COMMITTED_TARGET => {
@@ -185,11 +177,7 @@ impl Kernel {
             Event::Message(mut message) if is_recipient => {
                 (message.sender, message.preceding_notification_end) = (requester, 0);
                 message.payer = Payer::Sender;
-                // The join completes in `Lane::Notifications`. Any other proof has had its turn already.
-                let awaits_join = is_join_wait && message.iter_proofs().next().is_some();
-                let lane =
-                    if awaits_join { Lane::Messages(requester) } else { Lane::Notifications };
-                self.push_event(component, lane, Event::Message(message));
+                self.queue_redelivery(component, Event::Message(message));
             }
             Event::Message(mut message) => {
                 (message.sender, message.payer) = (parent.unwrap_or(requester), Payer::Sender);
@@ -204,10 +192,16 @@ impl Kernel {
                 if let Event::Notification { watcher, .. } = event {
                     self.mark_failed_watcher(component, watcher);
                 }
-                self.push_event(component, Lane::Notifications, event);
+                self.queue_redelivery(component, event);
             }
         }
         Ok(())
+    }
+
+    fn queue_redelivery(&mut self, component: HolderId, event: Event) {
+        self.push_event(component, Lane::Redeliveries, event);
+        // A letter that waits for a join becomes skippable once it holds another.
+        self.release_join_waiters(component);
     }
 
     /// Does nothing if `watcher` is cancelled.

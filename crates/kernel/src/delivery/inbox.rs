@@ -19,7 +19,7 @@ use crate::{
 fn classify_lane(lane: Lane, bounds: &LaneBounds) -> Option<LaneClass> {
     (!bounds.events.is_empty()).then_some(match lane {
         Lane::Admin => LaneClass::Admin,
-        Lane::UnorderedTimers | Lane::Deadlines => LaneClass::Notifications,
+        Lane::UnorderedTimers | Lane::Deadlines | Lane::Redeliveries => LaneClass::Notifications,
         Lane::Notifications | Lane::HeldResults | Lane::Held(_) | Lane::Timers => {
             LaneClass::Notifications
         }

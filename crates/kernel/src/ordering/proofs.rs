@@ -2,7 +2,7 @@
 //!
 //! Such an event waits, in this order, for:
 //!
-//! 1. the queued messages of the terminated component, which can make further watches;
+//! 1. the queued messages of the terminated component and the redelivered dead letters, which can make further watches;
 //! 2. a [flush](super::flushes) of watches, which sends nothing if the proof is [private](super::exits);
 //! 3. the incomplete joins that have a result of that component by then;
 //! 4. the notifications without a proof that are queued by then, and the [held results](super::held_results) of
@@ -14,6 +14,8 @@
 //! Step 3 has no time limit, although a join can stay incomplete for ever. A message that waits there holds its
 //! sender's later messages and the ordered timers, and a fulfilled result holds the ordered timers, until the join is
 //! complete or an operator [skips](crate::delivery::skips) the event. Any other notification holds only other proofs.
+//!
+//! A redelivered letter with a proof takes all steps again, once the letters before it have run.
 
 use std::{
     cmp::Reverse,
@@ -48,8 +50,6 @@ const MAX_SHARING_EVENT_COUNT: usize = 256;
 /// An upgrade whose arguments contain a proof waits this long for what precedes it, and is then refused.
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(3);
 const ADMIN_REVIEW_DELAY: Duration = Duration::from_millis(5);
-/// Part of the description of a wait for a join. A redelivery recognizes it in the cause of a stored dead letter.
-pub const INCOMPLETE_JOIN: &str = "incomplete join";
 
 /// The lane and the index of an event.
 pub(super) type EventPosition = (Lane, u64);
@@ -99,6 +99,8 @@ pub struct JoinWait {
 /// Why one lane waits for another. If lanes wait for each other in a cycle, the one with the least dependency runs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Dependency {
+    /// For the redelivered letters. It is the least, so a letter can wait for any event that has a proof.
+    Redeliveries,
     /// For the held result with this number, which has arrived before the waiter.
     EarlierResult(Reverse<u64>),
     /// For the held result with this number, from a component whose proof the waiter contains.
@@ -122,6 +124,8 @@ struct Proofs {
     watcher: Option<LocalName>,
     /// An argument of a message is a proof that is not private.
     has_shared_argument: bool,
+    /// The event is a redelivered letter. An earlier one can have made a watch after even a private proof existed.
+    is_redelivered: bool,
 }
 
 fn is_shared_proof(slot: &Identity) -> bool {
@@ -135,7 +139,12 @@ impl Proofs {
             Event::Notification { watcher, .. } => (Some(*watcher), false),
             Event::Migration(_) => (None, false),
         };
-        Self { components: event.list_proofs(), watcher, has_shared_argument }
+        Self {
+            components: event.list_proofs(),
+            watcher,
+            has_shared_argument,
+            is_redelivered: false,
+        }
     }
 }
 
@@ -165,6 +174,7 @@ impl Kernel {
         let is_held = iter_preceding_sources(&proofs.components)
             .any(|source| results.iter_results(component, source, u64::MAX).next().is_some())
             || self.store.get_lane_length(component, held_lane) > 0
+            || self.has_redeliveries(component)
             || (self.request_proof_flush(component, &proofs, true))
                 .is_none_or(|flush| self.find_wait(component, &proofs.components, flush).is_some());
         match is_held {
@@ -185,6 +195,9 @@ impl Kernel {
         }
         let proofs = Proofs::from_event(event);
         if !proofs.components.is_empty() {
+            if lane == Lane::Redeliveries || self.has_redeliveries(component) {
+                return;
+            }
             let Some(flush) = self.request_proof_flush(component, &proofs, true) else { return };
             match self.find_wait(component, &proofs.components, flush.clone()) {
                 Some(_) => {
@@ -219,6 +232,10 @@ impl Kernel {
         }
     }
 
+    fn has_redeliveries(&mut self, component: HolderId) -> bool {
+        self.store.get_lane_length(component, Lane::Redeliveries) > 0
+    }
+
     /// Finds a lane that still has messages of a component that one of `proofs` names.
     fn find_final_messages(&mut self, component: HolderId, proofs: &[ComponentId]) -> Option<Lane> {
         let mut lanes = proofs.iter().map(|sender| Lane::Messages(Sender::from_component(*sender)));
@@ -240,12 +257,13 @@ impl Kernel {
         let watcher = proofs.watcher.and_then(|name| self.store.get(WatcherKey(component, name)));
         let subscriptions =
             watcher.map(|watcher| watcher.subscriptions.clone()).unwrap_or_default();
-        let has_shared_proof = proofs.has_shared_argument
+        let needs_probes = proofs.has_shared_argument
+            || proofs.is_redelivered
             || subscriptions.iter().any(|subscription| {
                 let outcome = &self.store.get_promise(subscription.promise).outcome;
                 outcome.iter().flat_map(iter_outcome_slots).any(is_shared_proof)
             });
-        let kind = if has_shared_proof { FlushKind::Watches } else { FlushKind::SettledWatches };
+        let kind = if needs_probes { FlushKind::Watches } else { FlushKind::SettledWatches };
         // The delivery that sends a proof to its own component can add further watches in the same commit.
         Some(match is_arriving && self.channels.get_producer() == component {
             true => self.schedule_flush(component, kind),
@@ -310,10 +328,12 @@ impl Kernel {
     fn request_lane_flushes(&mut self, component: HolderId, lane: Lane) {
         let indexes =
             self.store.get(LaneKey(component, lane)).expect("lane has a head").events.clone();
-        for index in indexes.take(MAX_SHARING_EVENT_COUNT) {
+        // Each letter can make watches that the proof in the next has to follow.
+        let is_redelivered = lane == Lane::Redeliveries;
+        for index in indexes.take(if is_redelivered { 1 } else { MAX_SHARING_EVENT_COUNT }) {
             let key = (component, (lane, index));
             let event = self.store.get(EventKey(component, lane, index)).expect("lane is dense");
-            let proofs = Proofs::from_event(event);
+            let proofs = Proofs { is_redelivered, ..Proofs::from_event(event) };
             if !proofs.components.is_empty()
                 && !self.ordering.proofs.flushes.contains_key(&key)
                 && let Some(flush) = self.request_proof_flush(component, &proofs, false)
@@ -360,8 +380,11 @@ impl Kernel {
     }
 
     /// Whether the head of `lane` is a message or has a fulfilled result. Either can be a payment, so no ordered timer
-    /// passes it.
+    /// passes it. The same holds for a letter with further letters behind it.
     fn holds_timers(&mut self, component: HolderId, lane: Lane) -> bool {
+        if lane == Lane::Redeliveries && self.store.get_lane_length(component, lane) > 1 {
+            return true;
+        }
         let Event::Notification { watcher, .. } = *self.store.peek_event(component, lane) else {
             return true;
         };
@@ -476,6 +499,12 @@ impl Kernel {
         }
         let Some(position) = self.find_head_position(component, lane) else { return Ok(None) };
         if !proofs.is_empty() {
+            if lane != Lane::Redeliveries
+                && self.has_redeliveries(component)
+                && let Some(edge) = follow_lane((Lane::Redeliveries, Dependency::Redeliveries))
+            {
+                return Ok(Some(edge));
+            }
             self.await_flush_and_joins(component, position, &proofs)?;
         }
         let notifications = (self.follows_notifications(component, position))
@@ -547,6 +576,6 @@ impl Kernel {
     fn describe_join(&mut self, component: HolderId, name: LocalName) -> Option<String> {
         let handler = self.store.get(WatcherKey(component, name))?.handler;
         let handler = get_schema_name(&self.store.get_component(component).schemas, handler);
-        Some(format!("the {INCOMPLETE_JOIN} with handler={handler} and name={name}"))
+        Some(format!("the incomplete join with handler={handler} and name={name}"))
     }
 }

@@ -357,6 +357,8 @@ pub enum Lane {
     UnorderedTimers,
     /// The due deadlines of decisions. They follow no event, because none can commit their decisions any more.
     Deadlines,
+    /// The component's own dead letters, in the order of their redelivery.
+    Redeliveries,
 }
 
 impl Lane {
@@ -365,7 +367,11 @@ impl Lane {
         self.is_held()
             || matches!(
                 self,
-                Self::Messages(_) | Self::Notifications | Self::Rejections | Self::Deadlines
+                Self::Messages(_)
+                    | Self::Notifications
+                    | Self::Rejections
+                    | Self::Deadlines
+                    | Self::Redeliveries
             )
     }
 
@@ -379,7 +385,8 @@ impl Lane {
 
     /// Whether its events count against their own component's credit. A held lane can wait for a delivery.
     pub fn has_foreground_notifications(self) -> bool {
-        self.has_timers() || matches!(self, Self::Notifications | Self::Deadlines)
+        self.has_timers()
+            || matches!(self, Self::Notifications | Self::Deadlines | Self::Redeliveries)
     }
 }
 

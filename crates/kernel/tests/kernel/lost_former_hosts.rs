@@ -172,6 +172,32 @@ fn stale_message_gets_no_letter_if_its_sender_and_its_target_have_moved_to_survi
 }
 
 #[test]
+fn message_that_a_deposed_leader_never_committed_gets_no_letter() {
+    let mut client = Client::new(2);
+    let (payer, payee) = (client.spawn_service(1), client.spawn_service(1));
+    client.call_method::<()>(payee.admin, SUSPEND, ());
+    client.run_until_idle();
+    let payee_id = client.identify_owner(payee.root);
+    let message_count = client.get_statistics(1).message_count;
+    client.submit_command(create_call(payer.root, "flood", (payee.root, 1)));
+    client.run_slice(1);
+    assert!(client.get_statistics(1).message_count > message_count, "the payer has not run");
+    let deposed_state = client.fork_deposed_leader(1);
+    client.next_sequence -= 1;
+    for party in [payer, payee] {
+        client.move_component(party.admin, 2).unwrap();
+    }
+    client.call_method::<()>(payee.admin, RESUME, ());
+    client.force_recovery(1, deposed_state);
+    replace_shard(&mut client);
+
+    assert_eq!(client.get_statistics(1).dead_letter_count, 0);
+    client.open_session();
+    let root = client.import_root(payee_id);
+    assert_eq!(client.call_method::<u64>(root, "add", 0), 0);
+}
+
+#[test]
 fn replaced_home_knows_the_spawn_keys_of_surviving_components() {
     let mut client = Client::new(3);
     let try_spawn = |client: &mut Client, key: &str| {

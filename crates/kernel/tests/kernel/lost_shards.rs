@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_kernel::KernelConfig;
 use vatwork_types::{
     ComponentId, Epoch, ShardId,
     backup::RestoreStep,
@@ -11,7 +12,7 @@ use vatwork_types::{
     session::*,
 };
 
-use crate::support::*;
+use crate::{channels::read_log, support::*};
 
 const LOST_SHARD: u32 = 3;
 
@@ -30,11 +31,16 @@ pub fn replace_shard(client: &mut Client) {
     client.audit_state();
 }
 
-pub fn list_lost_messages(client: &mut Client) -> Vec<DeadLetter> {
+fn import_letter_admin(client: &mut Client) -> Slot {
     let holder = ComponentId { shard: ShardId(LOST_SHARD), epoch: Epoch(0), counter: 0 };
     let import = SessionOperation::Import(Capability::Admin(holder));
     let Response::Imported(admin) = client.run_operation(import) else { panic!("no Admin") };
-    client.list_dead_letters(Slot(admin))
+    Slot(admin)
+}
+
+pub fn list_lost_messages(client: &mut Client) -> Vec<DeadLetter> {
+    let admin = import_letter_admin(client);
+    client.list_dead_letters(admin)
 }
 
 /// Answers a call with the objects that its argument creates, so that they pass through its shard.
@@ -160,22 +166,55 @@ fn stale_replica_reports_its_queued_and_unsent_messages_and_what_it_lacks() {
     assert_eq!(client.get_statistics(LOST_SHARD).dead_letter_count, 15);
 }
 
+/// `send` sends its target `record` with each index below a count. `record` logs the index.
+fn run_ledger(guest: &mut Guest, event: Event) -> GuestResult {
+    match event {
+        Event::Message { method, arguments, .. } if method == "send" => {
+            let (Slot(target), message_count): (Slot, u64) = from_value(&arguments);
+            for index in 0..message_count {
+                let (method, arguments) = ("record".into(), to_value(index));
+                let reply = ReplyMode::OneWay;
+                guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
+            }
+        }
+        Event::Message { arguments, .. } => {
+            let message = from_value::<u64>(&arguments).to_string();
+            guest.run_syscall(Syscall::Log { level: LogLevel::Info, message })?;
+        }
+        _ => guest.write_root(())?,
+    }
+    Ok(Completion::Return(Value::null()))
+}
+
 #[test]
 fn letters_of_a_sender_with_a_backlog_are_in_the_order_of_its_messages() {
-    let mut client = Client::new(3);
-    let [survivor, lost] = [2, LOST_SHARD].map(|shard| client.spawn_service(shard).root);
+    let config = KernelConfig { flow_credit_bytes: 4000, ..KernelConfig::default() };
+    let (mut client, message_count) = (Client::with_config(3, config), 100u64);
+    let manifest = create_manifest(&["send", "record"], &[], 1);
+    let module = client.engine.register_module(manifest, run_ledger);
+    let [survivor, lost] = [2, LOST_SHARD]
+        .map(|shard| from_value::<Spawned>(&client.try_spawn(shard, module, ()).unwrap()).root);
     client.broken_links.insert((LOST_SHARD, 2));
-    client.call_method::<()>(lost, "flood", (survivor, 20_000));
+    client.call_method::<()>(lost, "send", (survivor, message_count));
+    client.run_for(Duration::from_millis(100));
     let stale_state = client.copy_state(LOST_SHARD);
     client.spawn_service(LOST_SHARD);
     client.force_recovery(LOST_SHARD, stale_state);
     client.broken_links.clear();
     replace_shard(&mut client);
 
-    let letter_count = client.get_statistics(LOST_SHARD).dead_letter_count;
-    assert_eq!(letter_count, 20_000);
-    let first_cause = list_lost_messages(&mut client).remove(0).cause;
-    assert!(first_cause.contains("sender's outbox"), "{first_cause}");
+    let admin = import_letter_admin(&mut client);
+    let letters = client.list_dead_letters(admin);
+    for queue in ["outbox", "flow queue"] {
+        assert!(letters.iter().any(|letter| letter.cause.contains(queue)), "queue={queue}");
+    }
+    for DeadLetter { sequence, .. } in letters {
+        client.call_method::<()>(admin, REDELIVER_DEAD_LETTER, DeadLetterArguments { sequence });
+    }
+    client.run_until_idle();
+    let expected_log = Vec::from_iter((0..message_count).map(|index| index.to_string()));
+    assert_eq!(read_log(&mut client, survivor), expected_log);
+    client.audit_state();
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod held_results;
 mod incomplete_joins;
 mod isolation;
 mod long_outages;
+mod redeliveries;
 
 use super::*;
 
@@ -58,6 +59,11 @@ impl Scenario {
     fn call_with_retry(&mut self, caller: Slot, callee: Slot) -> Slot {
         self.client.call_method::<[Slot; 1]>(caller, "call_with_retry", callee)[0]
     }
+}
+
+fn watch_monitor(scenario: &mut Scenario, component: Spawned, label: Label) {
+    let monitor = scenario.create_monitor(component);
+    scenario.call(scenario.escrow.root, "watch_each", vec![(monitor, label)]);
 }
 
 #[test]

@@ -17,11 +17,6 @@ fn create_join(contract_shard: u32) -> (Scenario, [Spawned; 2]) {
     (scenario, deciders)
 }
 
-fn watch_monitor(scenario: &mut Scenario, component: Spawned, label: Label) {
-    let monitor = scenario.create_monitor(component);
-    scenario.call(scenario.escrow.root, "watch_each", vec![(monitor, label)]);
-}
-
 #[test]
 fn proof_follows_a_join_whose_other_member_settles_after_the_termination() {
     for flags in 0..8 {
