@@ -9,6 +9,7 @@ use std::{
 use cbor4ii::core::Value as Item;
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_bytes::ByteBuf;
 use vatwork_abi::{
     LocalName, NameKind, Value,
     codec::{NoArguments, Slot, decode_arguments, decode_value, encode_value},
@@ -276,14 +277,41 @@ proptest! {
     }
 }
 
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(tag = "type")]
+enum Buffered<T> {
+    Only { value: T },
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Leg {
+    #[serde(alias = "Old")]
+    New(ByteBuf),
+    Amount(u8),
+}
+
 #[test]
 fn value_inside_a_tagged_enum_must_have_its_own_type() {
-    use serde_bytes::ByteBuf;
-
-    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+    #[serde(default)]
+    struct Signed {
+        #[serde(alias = "sig")]
+        signature: ByteBuf,
+        #[serde(alias = "venue")]
+        trading_venue: String,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        notes: Vec<u8>,
+    }
+    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    enum Currency {
+        #[serde(alias = "Rmb")]
+        Cny,
+    }
+    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
     #[serde(tag = "type")]
-    enum Tagged<T> {
-        Only { value: T },
+    enum Payload {
+        Binary { value: ByteBuf },
+        Text { value: String },
     }
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     enum Side {
@@ -297,15 +325,15 @@ fn value_inside_a_tagged_enum_must_have_its_own_type() {
     ) {
         let wrap_value =
             |value| Item::Map(vec![(item!("type"), item!("Only")), (item!("value"), value)]);
-        assert_accepted::<Tagged<T>>(wrap_value(valid));
+        assert_accepted::<Buffered<T>>(wrap_value(valid));
         for value in mistyped {
             let arguments = create_arguments(wrap_value(value.clone()));
-            let error = decode_arguments::<Arguments<Tagged<T>>>(&arguments).unwrap_err();
+            let error = decode_arguments::<Arguments<Buffered<T>>>(&arguments).unwrap_err();
             assert!(error.to_string().contains("invalid type"), "{value:?}: {error}");
         }
     }
     let bytes = Item::Bytes(b"ab".to_vec());
-    check_values::<Tagged<u8>>(
+    check_values::<Buffered<u8>>(
         item!({"type": "Only", "value": 1}),
         &[item!({"type": 0, "value": 1}), item!({"type": "Only", 0: 1})],
     );
@@ -313,6 +341,57 @@ fn value_inside_a_tagged_enum_must_have_its_own_type() {
     check_values::<String>(item!("ab"), &[bytes]);
     check_values::<Side>(item!({"Buy": null}), &[item!({0: null}), item!({1: 5})]);
     check_values::<BTreeMap<u8, u8>>(item!({2: 1, 1: 1}), &[]);
+
+    let [low, high] = [b"ab", b"cd"].map(|bytes| ByteBuf::from(bytes.to_vec()));
+    let [index, name] = [item!({"type": 0, "value": 1}), item!({"value": 2, "type": "Only"})];
+    check_values::<Signed>(
+        item!({"notes": [], "sig": low, "venue": ""}),
+        &[item!({"sig": "ab"}), item!({"notes": [], "sig": [1]})],
+    );
+    check_values::<Vec<Signed>>(
+        item!([{"notes": [], "venue": ""}, {"venue": "a"}]),
+        &[item!([{"sig": low}, {"sig": "ab"}])],
+    );
+    check_values::<Leg>(item!({"Old": low}), &[item!({"Old": "ab"})]);
+    check_values::<BTreeMap<Currency, ByteBuf>>(item!({"Rmb": low}), &[item!({"Rmb": "ab"})]);
+    check_values::<BTreeSet<ByteBuf>>(
+        item!([high, low]),
+        &[item!(["ab"]), item!([high, "ab"]), item!(["12", high])],
+    );
+    check_values::<BTreeSet<Buffered<u8>>>(
+        item!([name, {"type": "Only", "value": 1}]),
+        &[item!([index]), item!([name, index])],
+    );
+    check_values::<BTreeMap<ByteBuf, Option<u8>>>(
+        item!({high: 1, low: null}),
+        &[item!({"ab": 1}), item!({"ab": null}), item!({"12": 1}), item!({[1, 2]: 1})],
+    );
+    check_values::<BTreeMap<Buffered<u8>, ByteBuf>>(
+        item!({name: low}),
+        &[item!({index: low}), item!({name: "ab"})],
+    );
+    // In sorted order, each of these meets a value of another type.
+    check_values::<BTreeSet<Payload>>(
+        item!([{"type": "Text", "value": "a"}, {"type": "Binary", "value": low}]),
+        &[item!([
+            {"type": "Text", "value": "a"},
+            {"type": "Binary", "value": "ab"},
+            {"type": "Binary", "value": high}
+        ])],
+    );
+}
+
+// known issue: Lost data and wrong answers
+// trigger: Inside an enum with `#[serde(tag)]`, an argument has a set or map keys of several variants, out of order,
+//   and one holds a mistyped value
+// effect: It [can be converted](journal/bugs/tagged-argument-accepts-wrong-type.md) instead of refused, as text to bytes.
+// avoid: Use a `Vec` there, or an enum without `tag`.
+#[test]
+#[should_panic(expected = "the mistyped element is accepted")]
+fn expected_failure_of_mistyped_element_in_an_unsorted_set_of_variants() {
+    let input = item!({"type": "Only", "value": [{"Amount": 1}, {"New": "ab"}]});
+    let result = decode_arguments::<Arguments<Buffered<BTreeSet<Leg>>>>(&create_arguments(input));
+    assert!(result.is_err(), "the mistyped element is accepted");
 }
 
 #[test]
