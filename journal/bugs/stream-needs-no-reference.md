@@ -10,6 +10,7 @@
 A host's rows for visitors name the root too. The names that 0.4 has stored count toward nobody until they expire.
 
 **Test.** `names_are_limited_for_each_spawn_tree_until_their_events_expire` replaces a test that asserted the shard's limit, and `moved_component_has_a_limit_of_names_and_leaves_those_of_its_home_free` has a second visitor.
+A model acting as tester found that neither spawned a child, and that the simulator's check for leaked names had come to accept a home that does not exist. The first now has two descendants, and the check is exact again.
 Both failed with the root left out of the creator. The simulator's check of leaked names accepts any root in a visitor's row.
 
 **Cost.** A shard's names now grow with its deployments. Creating one, and each step of the retention, scans them all. Each append formats one more string.

@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 use vatwork_kernel::{AuditReport, audit_shards, list_stream_names};
 use vatwork_native_engine::create_manifest;
 use vatwork_storage::{MemoryState, StateStore};
-use vatwork_types::{ShardId, state::StateReader};
+use vatwork_types::{ComponentId, ShardId, state::StateReader};
 
 use crate::{cluster::Cluster, consumer::STREAM, model::TreeCounts, program::Marker};
 
@@ -114,9 +114,14 @@ fn has_unexpected_stream_name(cluster: &Cluster) -> bool {
     let module_name = create_manifest(&[], &[], 1).name;
     read_committed_shards(cluster, |shards| {
         shards.iter().any(|&(host, reader)| {
+            let is_other_home = |home: &str| {
+                shards.iter().any(|(shard, _)| *shard != host && shard.to_string() == home)
+            };
             list_stream_names(reader).iter().any(|name| match Vec::from_iter(name.split('/'))[..] {
                 [STREAM] => false,
-                [home, _root, module, STREAM] => home == host.to_string() || module != module_name,
+                [home, root, module, STREAM] => {
+                    !is_other_home(home) || root.parse::<ComponentId>().is_err() || module != module_name
+                }
                 _ => true,
             })
         })

@@ -5,7 +5,7 @@ mod histories;
 mod moves;
 mod retention;
 
-use vatwork_abi::{codec::Slot, services::Spawned, *};
+use vatwork_abi::{codec::Slot, services::{Placement, SPAWN, SpawnArguments, Spawned}, *};
 use vatwork_types::{request::*, streams::*};
 
 use crate::support::*;
@@ -41,6 +41,12 @@ fn run_producer(guest: &mut Guest, event: Event) -> GuestResult {
             let (target, method, arguments) = (arguments.slots[0], "absent".into(), Value::null());
             guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
         }
+        "spawn" => {
+            let (Slot(target), request): (Slot, SpawnArguments) = from_value(&arguments);
+            let reply = ReplyMode::Forward { resolver: guest.obtain_name(Syscall::TakeResolver)? };
+            let (method, arguments) = (SPAWN.into(), to_value(request));
+            guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
+        }
         _ => append_numbers(guest, from_value(&arguments))?,
     }
     match &method[..] {
@@ -52,7 +58,7 @@ fn run_producer(guest: &mut Guest, event: Event) -> GuestResult {
 
 fn register_producer(client: &Client, name: &str) -> ModuleHash {
     let methods =
-        ["append", "append_value", "append_and_forward", "append_and_trap", "append_and_fail"];
+        ["append", "append_value", "append_and_forward", "append_and_trap", "append_and_fail", "spawn"];
     let manifest = Manifest { name: name.into(), ..create_manifest(&methods, &[], 1) };
     client.engine.register_module(manifest, run_producer)
 }

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use vatwork_abi::limits::*;
 use vatwork_kernel::KernelConfig;
+use vatwork_types::session::Capability;
 
 use super::*;
+use crate::spawn_trees::import_capability;
 
 const RETENTION: Duration = Duration::from_secs(20);
 const RETENTION_BYTES: u64 = 1 << 20;
@@ -94,6 +96,19 @@ fn names_are_limited_for_each_spawn_tree_until_their_events_expire() {
         assert!(cause.contains("module_stream_count=65 exceeds limit=64"), "{cause}");
     }
     create_stream(&mut client, producers[0], stream_count - 1).unwrap();
+
+    // A descendant with the module's name shares the limit of its tree's root.
+    let module = register_producer(&client, "module-0");
+    let spawner = import_capability(&mut client, Capability::Spawner);
+    let mut descendant = producers[0];
+    for _ in 0..2 {
+        let (arguments, labels, placement) =
+            (Value::null(), Default::default(), Placement::Shard(1));
+        let request = SpawnArguments { module, arguments, labels, placement, key: None };
+        descendant = client.call_method::<Spawned>(descendant, "spawn", (spawner, request)).root;
+        let cause = format!("{:?}", create_stream(&mut client, descendant, stream_count));
+        assert!(cause.contains("module_stream_count=65 exceeds limit=64"), "{cause}");
+    }
 
     client.restart_leader(1);
     client.run_for(RETENTION + Duration::from_secs(5));
