@@ -207,6 +207,7 @@ open bugs.
 - [The back-off of one second added up to minutes](bugs/accumulating-backoff.md)
 - [An acknowledged keyed call was refused, and a waiting repeat ran again](bugs/acknowledged-key-is-refused.md)
 - [Lost nodes kept acknowledging after one node was added](bugs/added-node-hides-lease-quorum.md)
+- [An adopted canary passed a release that it had not tested](bugs/adopted-canary-passes-release.md)
 - [Advancing promise chains withheld a proof](bugs/advancing-chains-withhold-proof.md)
 - [Three encodings that were read as something else](bugs/ambiguous-encodings.md)
 - [One argument suspended a component through a marked method](bugs/argument-suspends-marked-method.md)
@@ -558,6 +559,7 @@ open bugs.
 - [An audit record lost its token's label](bugs/revoked-token-label.md)
 - [`allows_rewind` repeated a partition, or skipped one](bugs/rewind-resumes-at-wrong-event.md)
 - [A rollback of release 0.3 is undone by its repetition](bugs/rollback-of-release-0-3.md)
+- [A release passed whose rollback needed `--confirm-defaults`](bugs/rollout-cannot-confirm-rollback.md)
 - [A rollout counted upgrades that were undone](bugs/rollout-counts-undone-upgrades.md)
 - [No audit record had the token of a rollout's dry run](bugs/rollout-dry-run-not-audited.md)
 - [A rollout cannot select an old module by its file](bugs/rollout-from-old-module.md)

@@ -6,12 +6,12 @@
 
 **Cause.** A release selects only the components that do not run its module yet, and observes only its targets.
 
-**Fix.** Each search also adds, as upgraded, the selected components whose current incarnation an earlier, unfinished release of the same module has started. Each keeps that release's target, so its traps count
-from that upgrade, it fills the first stages, and a rollback knows its previous module. A component with which a release has completed is not adopted again, so repeating a finished release stays without effect.
+**Fix.** Each search also adopts the selected components to which an earlier, unfinished release has given the same module. Their traps count
+from the start of their incarnation, and a rollback knows their previous module. The first version counted them as upgraded, which [was wrong](adopted-canary-passes-release.md). A component with which a release has completed is not adopted again, so repeating a finished release stays without effect.
 
 Refusing the start, as [after a halt](repeated-start-passes-halt.md), was rejected: aborting and starting again is how an option is changed, and an irreversible release would have had no way forward.
 
-**Test.** `repeated_release_observes_and_restores_the_canaries_of_an_aborted_one`. Seen to fail with the fix disabled.
-`rollback_of_a_tag_restores_what_the_tags_other_rollouts_have_given_its_module` now restarts its first canary, so that it still covers a component that the second release does not adopt.
+**Test.** `repeated_release_observes_and_restores_the_canaries_of_an_unfinished_one`, after an abort, an interruption and a restart. The abort was seen to fail with the fix disabled.
+`rollback_of_a_tag_restores_what_the_tags_other_rollouts_have_given_its_module` now begins with a completed release, so that it still covers a component that the second release does not adopt.
 
-**Cost.** A search lists the rollouts. A halt that `resume --force` has accepted halts the repetition again. A repetition that finds every component upgraded now soaks once.
+**Cost.** A search lists the rollouts. A halt that `resume --force` has accepted halts the repetition again.

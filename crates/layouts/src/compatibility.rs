@@ -236,6 +236,14 @@ impl Verdict {
         }));
         let mut differences =
             differences.iter().flatten().filter(|_| can_have_live_records(new, owner));
+        let unknown =
+            differences.clone().find(|difference| difference.effect == Effect::UnknownDefault);
+        self.warnings.extend(unknown.map(|difference| {
+            format!(
+                "a rollback needs --confirm-defaults while {owner} has a record that the new module wrote, because {}",
+                describe_record_difference(difference)
+            )
+        }));
         let uncarried =
             differences.find(|difference| matches!(difference.effect, Effect::UncarriedField(_)));
         self.warnings.extend(uncarried.map(|difference| {

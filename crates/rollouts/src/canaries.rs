@@ -6,7 +6,7 @@ use vatwork_types::{
     ComponentId,
     inspect::TargetState,
     method_counts::{ComponentMethods, CountsByMethod},
-    rollout::{MethodComparison, Rollout, TargetOutcome, TargetStatus},
+    rollout::{MethodComparison, Rollout, TargetOutcome, TargetStatus, Verdict},
 };
 
 use crate::{
@@ -46,6 +46,7 @@ impl Series {
 #[derive(Default)]
 struct Subject {
     is_upgraded: bool,
+    is_adopted: bool,
     is_lost: bool,
     trap_count: u64,
     /// The rollout's incarnation has had a delivery, and has not been replaced.
@@ -64,8 +65,9 @@ impl Subject {
         state: Option<TargetState>,
         has_methods: bool,
     ) {
+        self.is_adopted = status.is_adopted();
         let Some(state) = state else {
-            self.is_lost = status.outcome == Some(TargetOutcome::Upgraded);
+            self.is_lost = status.has_upgrade();
             (self.trap_count, self.is_exercised) = (0, false);
             return;
         };
@@ -123,6 +125,8 @@ pub struct Canaries {
     subjects: HashMap<ComponentId, Subject>,
     /// The upgraded targets that did not answer the latest check.
     pub silent_count: u32,
+    /// Whether an adopted target did not answer it. `silent_count` omits those.
+    pub has_silent_adopted_target: bool,
     /// The index and the true outcome of each upgraded target whose upgrade a forced recovery has undone.
     pub undone_upgrades: Vec<(u32, TargetOutcome)>,
     /// The same for those to which another request has given another module.
@@ -137,10 +141,13 @@ impl Canaries {
         targets: &[TargetStatus],
     ) {
         let (mut sampled, mut others) = (Vec::new(), Vec::new());
-        let mut free_counts = [if rollout.plan.is_rollback() { 0 } else { SAMPLE_SIZE }; 2];
+        // The adopted targets have a sample of their own.
+        let mut free_counts = [if rollout.plan.is_rollback() { 0 } else { SAMPLE_SIZE }; 3];
         for (index, status) in (0..).zip(targets) {
-            let free_count = &mut free_counts[usize::from(status.outcome.is_none())];
-            if matches!(status.outcome, Some(TargetOutcome::Skipped { .. })) {
+            let sample =
+                if status.is_adopted() { 2 } else { usize::from(status.outcome.is_none()) };
+            let free_count = &mut free_counts[sample];
+            if status.is_ignored() {
                 continue;
             } else if *free_count > 0 {
                 *free_count -= 1;
@@ -151,6 +158,7 @@ impl Canaries {
         }
         let key = rollout.get_upgrade_key();
         (self.silent_count, self.undone_upgrades, self.replaced_upgrades) = Default::default();
+        self.has_silent_adopted_target = false;
         for (statuses, has_methods) in [(sampled, true), (others, false)] {
             let incarnations = Vec::from_iter(
                 statuses.iter().map(|(_, status)| get_new_incarnation(&status.target)),
@@ -170,6 +178,7 @@ impl Canaries {
                         has_methods,
                     ),
                     None => {
+                        self.has_silent_adopted_target |= status.is_adopted();
                         self.silent_count +=
                             u32::from(status.outcome == Some(TargetOutcome::Upgraded))
                     }
@@ -179,11 +188,8 @@ impl Canaries {
     }
 
     fn verify_upgrade(&mut self, index: u32, status: &TargetStatus, state: &TargetState) {
-        let TargetStatus { target, outcome } = status;
-        if *outcome != Some(TargetOutcome::Upgraded)
-            || !state.is_live
-            || state.module == target.module
-        {
+        let target = &status.target;
+        if !status.has_upgrade() || !state.is_live || state.module == target.module {
             return;
         }
         if state.incarnation <= target.previous_incarnation {
@@ -207,11 +213,13 @@ impl Canaries {
         self.subjects.values().filter(|subject| subject.is_lost).count() as u32
     }
 
+    /// Whether a target that this rollout has upgraded itself has had a delivery.
     pub fn has_delivery(&self) -> bool {
-        self.subjects.values().any(|subject| subject.is_exercised)
+        self.subjects.values().any(|subject| subject.is_exercised && !subject.is_adopted)
     }
 
-    /// Returns the worst verdicts first.
+    /// Returns the worst verdicts first. The adopted targets are compared separately, so that their counts dilute no
+    /// regression of the others, and only their regressions are returned.
     pub fn compare_methods(
         &self,
         rollout: &Rollout,
@@ -219,16 +227,70 @@ impl Canaries {
     ) -> Vec<MethodComparison> {
         let (upgraded, others): (Vec<_>, Vec<_>) =
             self.subjects.values().partition(|subject| subject.is_upgraded);
-        let series = upgraded.iter().filter_map(|subject| subject.recent.as_ref());
-        let methods = BTreeSet::from_iter(series.flat_map(|series| series.total.keys()));
-        let mut comparisons = Vec::from_iter(methods.into_iter().map(|method| {
-            let [upgraded, others] = [&upgraded, &others].map(|subjects| {
-                Vec::from_iter(subjects.iter().map(|subject| subject.get_history(method)))
-            });
-            compare_method(method, &upgraded, &others, &rollout.plan, confidence)
-        }));
+        let (adopted, own): (Vec<_>, Vec<_>) =
+            upgraded.into_iter().partition(|subject| subject.is_adopted);
+        let [mut comparisons, adopted] = [own, adopted].map(|upgraded| {
+            let series = upgraded.iter().filter_map(|subject| subject.recent.as_ref());
+            let methods = BTreeSet::from_iter(series.flat_map(|series| series.total.keys()));
+            Vec::from_iter(methods.into_iter().map(|method| {
+                let [upgraded, others] = [&upgraded, &others].map(|subjects| {
+                    Vec::from_iter(subjects.iter().map(|subject| subject.get_history(method)))
+                });
+                compare_method(method, &upgraded, &others, &rollout.plan, confidence)
+            }))
+        });
+        comparisons.extend(adopted.into_iter().filter(|other| other.verdict.is_regression()));
         comparisons.sort_by_key(|comparison| comparison.verdict);
+        let mut methods = BTreeSet::new();
+        comparisons.retain(|comparison| methods.insert(comparison.method.clone()));
         comparisons
+    }
+
+    /// `methods` is the result of [`Self::compare_methods`].
+    pub fn find_halt_reason(
+        &self,
+        rollout: &Rollout,
+        methods: &[MethodComparison],
+    ) -> Option<String> {
+        let Rollout { plan, acceptance, .. } = rollout;
+        let (total_count, loss_count) = (self.count_traps(), self.count_losses());
+        let (count, limit) =
+            (total_count.saturating_sub(acceptance.trap_count), plan.get_trap_limit()?);
+        if count > limit {
+            return Some(format!(
+                "trap_count={count} of upgraded components exceeds limit={limit}"
+            ));
+        }
+        if loss_count > acceptance.loss_count {
+            return Some(format!(
+                "the trap count is unknown, because loss_count={loss_count} upgraded components \
+                 were lost with their shard; the others have trap_count={total_count}"
+            ));
+        }
+        let mut regressions =
+            methods.iter().filter(|comparison| comparison.verdict.is_regression());
+        regressions
+            .find(|comparison| !acceptance.methods.contains(&comparison.method))
+            .map(describe_regression)
+    }
+}
+
+fn describe_regression(comparison: &MethodComparison) -> String {
+    let MethodComparison { method, delivery_count, failure_count, cpu_ns, expected_cpu_ns, .. } =
+        comparison;
+    match comparison.verdict {
+        Verdict::Slower => format!(
+            "method={method} takes {:.1} times the old version's CPU time: cpu_us={:.1} over \
+             delivery_count={delivery_count}, expected {:.1}",
+            *cpu_ns as f64 / *expected_cpu_ns as f64,
+            *cpu_ns as f64 / 1000.0,
+            *expected_cpu_ns as f64 / 1000.0,
+        ),
+        _ => format!(
+            "method={method} fails more often than in the old version: failure_count={failure_count} \
+             of delivery_count={delivery_count}, expected {:.1}%",
+            f64::from(comparison.expected_failure_ppm) / 10_000.0,
+        ),
     }
 }
 

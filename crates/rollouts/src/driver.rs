@@ -15,9 +15,8 @@ use vatwork_types::{
     RolloutId, ShardId,
     request::RequestError,
     rollout::{
-        Acceptance, DriverStep, MAX_BATCH_SIZE, MethodComparison, Observation, Rollout,
-        RolloutProgress, RolloutRequest, RolloutState, TargetOutcome, TargetStatus, Verdict,
-        truncate_text,
+        Acceptance, DriverStep, MAX_BATCH_SIZE, Observation, Rollout, RolloutProgress,
+        RolloutRequest, RolloutState, TargetOutcome, TargetStatus, Verdict, truncate_text,
     },
 };
 
@@ -264,7 +263,8 @@ impl Driver {
         if is_released && plan.tag.is_some() && tag_move.is_none() {
             return self.send_step(DriverStep::MoveTag).await;
         }
-        let needs_trap_counts = plan.get_trap_limit().is_some() && self.canaries.silent_count > 0;
+        let needs_trap_counts = plan.get_trap_limit().is_some()
+            && (self.canaries.silent_count > 0 || self.canaries.has_silent_adopted_target);
         if is_processed && !needs_trap_counts {
             return self.send_step(DriverStep::Complete).await;
         }
@@ -331,12 +331,9 @@ impl Driver {
         let start_time = Instant::now();
         self.canaries.refresh_subjects(&self.shards, &self.rollout, &self.targets).await;
         let mut methods = self.canaries.compare_methods(&self.rollout, confidence);
-        let reason = self.find_halt_reason(&methods);
+        let reason = self.canaries.find_halt_reason(&self.rollout, &methods);
         methods.truncate(Observation::MAX_METHOD_COUNT);
-        let awaited = self
-            .targets
-            .iter()
-            .filter(|status| !matches!(status.outcome, Some(TargetOutcome::Skipped { .. })));
+        let awaited = self.targets.iter().filter(|status| !status.is_ignored());
         let observation = Observation {
             soak_remaining_ms: soak_remaining.as_millis() as u64,
             trap_count: self.canaries.count_traps(),
@@ -361,29 +358,6 @@ impl Driver {
         self.halt_rollout(reason).await.map(|()| true)
     }
 
-    fn find_halt_reason(&self, methods: &[MethodComparison]) -> Option<String> {
-        let Rollout { plan, acceptance, .. } = &self.rollout;
-        let (total_count, loss_count) = (self.canaries.count_traps(), self.canaries.count_losses());
-        let (count, limit) =
-            (total_count.saturating_sub(acceptance.trap_count), plan.get_trap_limit()?);
-        if count > limit {
-            return Some(format!(
-                "trap_count={count} of upgraded components exceeds limit={limit}"
-            ));
-        }
-        if loss_count > acceptance.loss_count {
-            return Some(format!(
-                "the trap count is unknown, because loss_count={loss_count} upgraded components \
-                 were lost with their shard; the others have trap_count={total_count}"
-            ));
-        }
-        let mut regressions =
-            methods.iter().filter(|comparison| comparison.verdict.is_regression());
-        regressions
-            .find(|comparison| !acceptance.methods.contains(&comparison.method))
-            .map(describe_regression)
-    }
-
     async fn halt_rollout(&mut self, reason: String) -> Result<()> {
         self.send_step(DriverStep::Halt { reason: truncate_text(reason) }).await
     }
@@ -406,24 +380,5 @@ impl Driver {
             has_idle_canaries: ends_soak || acceptance.has_idle_canaries,
         };
         self.send_step(DriverStep::Accept { acceptance, ends_soak }).await
-    }
-}
-
-fn describe_regression(comparison: &MethodComparison) -> String {
-    let MethodComparison { method, delivery_count, failure_count, cpu_ns, expected_cpu_ns, .. } =
-        comparison;
-    match comparison.verdict {
-        Verdict::Slower => format!(
-            "method={method} takes {:.1} times the old version's CPU time: cpu_us={:.1} over \
-             delivery_count={delivery_count}, expected {:.1}",
-            *cpu_ns as f64 / *expected_cpu_ns as f64,
-            *cpu_ns as f64 / 1000.0,
-            *expected_cpu_ns as f64 / 1000.0,
-        ),
-        _ => format!(
-            "method={method} fails more often than in the old version: failure_count={failure_count} \
-             of delivery_count={delivery_count}, expected {:.1}%",
-            f64::from(comparison.expected_failure_ppm) / 10_000.0,
-        ),
     }
 }

@@ -14,6 +14,8 @@ use vatwork_types::{
 };
 
 use crate::{
+    canaries::Canaries,
+    comparison::Confidence,
     search::Search,
     shadow::shadow_targets,
     shards::Shards,
@@ -37,6 +39,17 @@ pub async fn preview_rollout(
     let result = search.find_targets(&[]).await?;
     if let Some(message) = result.describe_empty_selection(&rollout.plan) {
         return Err(RequestError::NotFound { message }.into());
+    }
+    if result.targets.iter().any(TargetStatus::is_adopted) {
+        let mut canaries = Canaries::default();
+        canaries.refresh_subjects(&shards, &rollout, &result.targets).await;
+        let methods = canaries.compare_methods(&rollout, Confidence::Interim);
+        if let Some(reason) = canaries.find_halt_reason(&rollout, &methods) {
+            let message = format!(
+                "the rollout would halt for the canaries of an unfinished release: {reason}"
+            );
+            return Err(RequestError::Conflict { message }.into());
+        }
     }
     let targets = result.targets.iter().filter(|status| status.is_pending());
     let targets: Vec<Target> = targets.map(|status| status.target).collect();

@@ -92,9 +92,7 @@ impl Search<'_> {
             self.add_release_targets(summaries, module, &known, &mut result).await;
             known.extend(result.targets.iter().map(|status| status.target.component));
             self.add_stranded_components(module, &map.module_tags, &known, &mut result).await?;
-            if !self.is_dry_run {
-                self.add_earlier_canaries(module, &map.module_tags, &known, &mut result).await?;
-            }
+            self.add_earlier_canaries(module, &map.module_tags, &known, &mut result).await?;
         }
         if let Some(source) = plan.rollback_of {
             let source = self.shards.operator.get_rollout(source).await?;
@@ -176,8 +174,8 @@ impl Search<'_> {
         }
     }
 
-    /// Adds, as upgraded, the selected components that an unfinished release has given `module`. No release has
-    /// accepted their behaviour, so this one observes them like its own canaries.
+    /// Adopts the selected components that an unfinished release has given `module`. No release has accepted their
+    /// behaviour, so this one observes them.
     async fn add_earlier_canaries(
         &self,
         module: ModuleHash,
@@ -194,11 +192,11 @@ impl Search<'_> {
             ComponentFilter { module_prefix: module.to_string(), ..self.rollout.plan.to_filter() };
         for summary in self.search_shards(&filter, tags, result).await {
             if let Some(&target) = canaries.get(&summary.component)
-                && target.is_new_version(summary.incarnation, summary.module)
+                && summary.incarnation > target.previous_incarnation
             {
-                result
-                    .targets
-                    .push(TargetStatus { target, outcome: Some(TargetOutcome::Upgraded) });
+                // The component may have been restarted since, and its current incarnation is the one to observe.
+                let target = Target { previous_incarnation: summary.incarnation - 1, ..target };
+                result.targets.push(TargetStatus::from_adopted_target(target));
                 result.has_match = true;
             }
         }
@@ -295,8 +293,8 @@ impl Search<'_> {
         result: &mut SearchResult,
     ) -> Result<()> {
         let mut candidates = self.shards.operator.list_rollout_targets(source.id).await?;
-        candidates.retain(|TargetStatus { target, outcome }| {
-            !matches!(outcome, Some(TargetOutcome::Skipped { .. }))
+        candidates.retain(|status @ TargetStatus { target, .. }| {
+            !status.is_ignored()
                 && self.scope.contains(&target.component.shard)
                 && !known.contains(&target.component)
         });

@@ -25,12 +25,11 @@ pub fn find_upgrade<'a>(target: &Target, state: &'a TargetState) -> Option<&'a U
     state.start.as_ref().filter(|record| record.module == target.module)
 }
 
-/// Whether the rollout with the upgrade key `key` has upgraded the target, even if it has not recorded that.
+/// Whether the rollout with the upgrade key `key` has upgraded or adopted the target, even if it has not recorded that.
 pub fn is_upgraded_by(key: &str, status: &TargetStatus, state: &TargetState) -> bool {
     let record = find_upgrade(&status.target, state);
     state.incarnation > status.target.previous_incarnation
-        && (status.outcome == Some(TargetOutcome::Upgraded)
-            || record.is_some_and(|record| record.key.as_deref() == Some(key)))
+        && (status.has_upgrade() || record.is_some_and(|record| record.key.as_deref() == Some(key)))
 }
 
 /// Whether `error` means that the target has ended or changed since it was planned. A rollout skips such a target.
@@ -152,7 +151,21 @@ impl Upgrader {
 /// The error is a definite refusal.
 type Refusable<T> = std::result::Result<T, ServiceError>;
 
-/// Whether `warning` says that the previous module can be refused, or could not get its data back.
+/// Whether `warning` says that the previous module can be refused, or could not get its data back. A rollout confirms
+/// no default.
 fn prevents_rollback(warning: &str) -> bool {
-    warning.starts_with("irreversible") || warning.starts_with("a rollback needs a rebuild")
+    ["irreversible", "a rollback needs a rebuild", "a rollback needs --confirm-defaults"]
+        .iter()
+        .any(|prefix| warning.starts_with(prefix))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rollback_is_prevented_by_a_flag_that_a_rollout_lacks() {
+        assert!(prevents_rollback("a rollback needs --confirm-defaults, because"));
+        assert!(!prevents_rollback("a rollback needs --allow-removed-methods, because"));
+    }
 }

@@ -120,7 +120,9 @@ fn has_unexpected_stream_name(cluster: &Cluster) -> bool {
             list_stream_names(reader).iter().any(|name| match Vec::from_iter(name.split('/'))[..] {
                 [STREAM] => false,
                 [home, root, module, STREAM] => {
-                    !is_other_home(home) || root.parse::<ComponentId>().is_err() || module != module_name
+                    !is_other_home(home)
+                        || root.parse::<ComponentId>().is_err()
+                        || module != module_name
                 }
                 _ => true,
             })

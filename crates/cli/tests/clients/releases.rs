@@ -317,15 +317,39 @@ fn canary_that_another_request_has_restored_halts_the_release_and_the_next_until
 }
 
 #[test]
-fn rollback_of_a_tag_restores_what_the_tags_other_rollouts_have_given_its_module() {
+fn repeated_release_tests_its_arguments_on_a_canary_of_its_own() {
+    let cluster = start_cluster(1, "test_account_v1", 5);
+    let _traffic = Traffic::start(&cluster);
+    let start = "rollout start test_account_v2.wasm --label tier=a --canary 1";
+    cluster.run(&format!("{start} --soak 0s --manual-promotion"));
+    cluster.run("rollout abort 1");
+    let repetition = format!(r#"{start} {{"defect":"failing"}} --soak 1h --rollback-on-halt"#);
+    cluster.assert_failure(&repetition, "fails more often");
+    assert_eq!(count_incarnations(&cluster), [(1, 3), (3, 2)]);
+}
+
+#[test]
+fn delivery_to_an_adopted_canary_does_not_pass_a_soak() {
     let cluster = start_cluster(1, "test_account_v1", 3);
+    let start = "rollout start test_account_v2.wasm --label tier=a --canary 1";
+    let status = cluster.run_json(&format!("{start} --soak 0s --manual-promotion"));
+    cluster.run("rollout abort 1");
+    let canary = status["targets"][0]["target"]["component"].as_str().unwrap();
+    cluster.run(&format!(r#"call {canary} debit {{"amount":1}}"#));
+    cluster.assert_failure(&format!("{start} --soak 1s"), "no canary had a delivery");
+    assert_eq!(count_incarnations(&cluster), [(1, 1), (2, 2)]);
+}
+
+#[test]
+fn rollback_of_a_tag_restores_what_the_tags_other_rollouts_have_given_its_module() {
+    let cluster = start_cluster(1, "test_account_v1", 1);
     cluster.run("tag set account test_account_v1.wasm");
     let start = "rollout start test_account_v2.wasm --tag account --soak 0s";
-    let status = cluster.run_json(&format!("{start} --manual-promotion"));
-    cluster.run("rollout abort 1");
-    // The next release adopts no canary that another request has restarted.
-    let canary = status["targets"][0]["target"]["component"].as_str().unwrap();
-    cluster.run(&format!("upgrade {canary} test_account_v2.wasm --restart"));
+    // The next release adopts nothing from a completed one.
+    cluster.run(start);
+    cluster.run("tag set account test_account_v1.wasm");
+    cluster.run("deploy second tag:account");
+    cluster.run("deploy third tag:account");
     assert_contains(&cluster.run(start), "2 of 2");
     cluster.run("rollout start test_account_v3.wasm --tag account --soak 0s --allow-irreversible");
     cluster.run("rollout rollback 3");

@@ -156,22 +156,39 @@ fn trap_of_a_canary_halts_the_rollout_until_it_is_accepted() {
 }
 
 #[test]
-fn repeated_release_observes_and_restores_the_canaries_of_an_aborted_one() {
-    let cluster = start_cluster(1, "test_worker_v2", 4);
-    let start = "rollout start test_worker_v1.wasm --from test_worker_v2.wasm --canary 1";
-    cluster.run(&format!("{start} --soak 1h --detach"));
-    wait_for_upgrades(&cluster, 1);
-    cluster.run("rollout abort 1");
-    let canary = get_target(&cluster, 0);
-    cluster.run(&format!(r#"call {canary} process_job {{"job":13}} --one-way"#));
-    wait_until(|| cluster.run_json(&format!("inspect {canary}"))["summary"]["trap_count"] == 1);
+fn repeated_release_observes_and_restores_the_canaries_of_an_unfinished_one() {
+    for ending in ["abort", "interruption", "abort and restart"] {
+        let mut cluster = start_cluster(1, "test_worker_v2", 4);
+        let start = "rollout start test_worker_v1.wasm --from test_worker_v2.wasm --canary 1";
+        let operator_config = cluster.config_path.clone();
+        cluster.switch_to_new_token("pipeline", "--operator");
+        cluster.run(&format!("{start} --soak 1h --detach"));
+        cluster.config_path = operator_config;
+        wait_for_upgrades(&cluster, 1);
+        let (canary, mut incarnation) = (get_target(&cluster, 0), 2);
+        if ending == "interruption" {
+            let token = &get_first_rollout(&cluster)["starter"];
+            cluster.run(&format!("token revoke {token}"));
+            wait_until(|| get_first_rollout(&cluster)["state"] == "interrupted");
+        } else {
+            cluster.run("rollout abort 1");
+        }
+        if ending == "abort and restart" {
+            cluster.run(&format!("upgrade {canary} test_worker_v1.wasm --restart"));
+            incarnation += 1;
+        }
+        assert_contains(&cluster.run(&format!("{start} --dry-run")), "3 of 3");
+        cluster.run(&format!(r#"call {canary} process_job {{"job":13}} --one-way"#));
+        wait_until(|| cluster.run_json(&format!("inspect {canary}"))["summary"]["trap_count"] == 1);
 
-    cluster.assert_failure(&format!("{start} --soak 0s"), "trap_count=1");
-    assert_eq!(count_incarnations(&cluster), [(1, 3), (2, 1)]);
-    assert_contains(&cluster.run("rollout resume 2 --force"), "4 of 4");
-    let repetition = cluster.run("rollout start test_worker_v1.wasm --label tier=a");
-    assert_contains(&repetition, "Nothing to upgrade");
-    assert_contains(&cluster.run("rollout rollback 2"), "4 of 4");
+        cluster.assert_failure(&format!("{start} --dry-run --max-failures 5"), "trap_count=1");
+        cluster.assert_failure(&format!("{start} --soak 0s"), "trap_count=1");
+        assert_eq!(count_incarnations(&cluster), [(1, 3), (incarnation, 1)]);
+        assert_contains(&cluster.run("rollout resume 2 --force"), "3 of 4");
+        let repetition = cluster.run("rollout start test_worker_v1.wasm --label tier=a");
+        assert_contains(&repetition, "Nothing to upgrade");
+        assert_contains(&cluster.run("rollout rollback 2"), "4 of 4");
+    }
 }
 
 #[test]

@@ -600,10 +600,30 @@ fn tag_is_not_set_while_a_release_would_overwrite_it() {
     fixture.send_command(0, RolloutCommand::Abort).unwrap();
     assert_eq!(set_tag(&mut fixture, "stable", "fix"), "Done");
 
-    // A later release has made the halted one impossible to resume.
+    // The halted release can be resumed once the later one is rolled back.
     let mut fixture = start_rollout(create_tag_release("new"));
     fixture.send_step(DriverStep::Halt { reason: "traps".into() }).unwrap();
     fixture.execute_request(ControlRequest::PutModule { wasm: "newer".into() });
     complete_rollout(&mut fixture, "later", create_tag_release("newer"));
+    assert!(set_tag(&mut fixture, "stable", "fix").contains("rollout=1 is halted"));
+    fixture.send_command(0, RolloutCommand::Abort).unwrap();
     assert_eq!(set_tag(&mut fixture, "stable", "fix"), "Done");
+}
+
+#[test]
+fn adopted_target_fills_no_stage_and_can_be_retracted() {
+    let mut fixture = create_fixture();
+    fixture.start_plan("key", create_plan()).unwrap();
+    let (component, module) = ("c1.1.1".parse().unwrap(), ModuleHash([1; 32]));
+    let target = Target { component, previous_incarnation: 1, previous_module: module, module };
+    let adopted = TargetStatus::from_adopted_target(target);
+    fixture.send_step(DriverStep::AddTargets(vec![adopted.clone()])).unwrap();
+    fixture.add_targets(2).unwrap();
+    let rollout = fixture.end_search(&[]);
+    assert!(rollout.may_have_upgrades([adopted]));
+    assert_eq!((rollout.get_batch_limit(), rollout.state), (1, RolloutState::Running));
+
+    let retraction = DriverStep::RetractUpgrades(vec![(0, create_failure())]);
+    let progress = fixture.send_step(retraction).unwrap().progress;
+    assert_eq!((progress.skipped_count, progress.failed_count), (0, 1));
 }

@@ -30,6 +30,10 @@ pub const MAX_ROLLOUT_ARGUMENT_BYTES: usize = 4096;
 /// The start of the key of a rollout's upgrades.
 pub const UPGRADE_KEY_PREFIX: &str = "rollout ";
 
+/// Stored rows identify an [adopted](TargetStatus::is_adopted) target by this text, so it must not change.
+const ADOPTION_CAUSE: &str =
+    "an unfinished release has upgraded it; it is observed, and a rollback restores it";
+
 /// Each variant returns [`RolloutResponse::Rollout`], as of after the request, unless it says otherwise.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -159,6 +163,26 @@ pub struct TargetStatus {
 }
 
 impl TargetStatus {
+    pub fn from_adopted_target(target: Target) -> Self {
+        Self { target, outcome: Some(TargetOutcome::Skipped { cause: ADOPTION_CAUSE.into() }) }
+    }
+
+    /// Whether an earlier, unfinished release has performed the upgrade, possibly with other arguments. Such a target
+    /// can halt this release, but is no evidence for it: it counts as skipped, so it fills no stage.
+    pub fn is_adopted(&self) -> bool {
+        matches!(&self.outcome, Some(TargetOutcome::Skipped { cause }) if cause == ADOPTION_CAUSE)
+    }
+
+    /// Whether this rollout has recorded the upgrade, or has adopted it.
+    pub fn has_upgrade(&self) -> bool {
+        self.outcome == Some(TargetOutcome::Upgraded) || self.is_adopted()
+    }
+
+    /// Whether the rollout neither upgrades nor observes the target.
+    pub fn is_ignored(&self) -> bool {
+        matches!(self.outcome, Some(TargetOutcome::Skipped { .. })) && !self.is_adopted()
+    }
+
     pub fn is_pending(&self) -> bool {
         matches!(self.outcome, None | Some(TargetOutcome::Requested))
     }
@@ -180,7 +204,7 @@ pub enum TargetOutcome {
         cause: String,
     },
     /// The component terminated or was upgraded by another request after the rollout was planned,
-    /// or a rollback cancelled its upgrade.
+    /// a rollback cancelled its upgrade, or it is [adopted](TargetStatus::is_adopted).
     Skipped {
         cause: String,
     },

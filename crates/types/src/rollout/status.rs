@@ -225,9 +225,9 @@ impl Rollout {
 
     /// Whether any of `targets`, which are this rollout's, may be upgraded. A driver can die before it records that.
     pub fn may_have_upgrades(&self, targets: impl IntoIterator<Item = TargetStatus>) -> bool {
-        let may_be_upgraded = |status: TargetStatus| match status.outcome {
+        let may_be_upgraded = |status: TargetStatus| match &status.outcome {
             None => self.progress.has_unrecorded_requests,
-            Some(outcome) => outcome == TargetOutcome::Requested,
+            Some(outcome) => *outcome == TargetOutcome::Requested || status.is_adopted(),
         };
         self.progress.upgraded_count > 0 || targets.into_iter().any(may_be_upgraded)
     }

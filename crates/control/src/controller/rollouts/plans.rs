@@ -117,9 +117,8 @@ impl Controller {
         if self.map.module_tags.get(tag) == Some(&module) {
             return Ok(());
         }
-        // `check_resumption` refuses those that precede a later move.
-        let rollouts = self.iter_recent_rollouts().take_while(|other| !has_moved_tag(other, tag));
-        for Rollout { id, plan, state, tag_move, .. } in rollouts {
+        // Even one that precedes a later move can be resumed, once that move is rolled back.
+        for Rollout { id, plan, state, tag_move, .. } in self.iter_recent_rollouts() {
             if plan.tag.as_deref() == Some(tag)
                 && plan.module.is_some_and(|released| released != module)
                 && tag_move.is_none()

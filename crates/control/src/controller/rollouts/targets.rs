@@ -76,8 +76,11 @@ impl Controller {
         check_outcomes(rollout, &outcomes)?;
         for (index, _) in &outcomes {
             let status = self.get_target(rollout.id, *index);
-            if status.outcome == Some(TargetOutcome::Upgraded) {
-                rollout.progress.upgraded_count -= 1;
+            if status.has_upgrade() {
+                match status.is_adopted() {
+                    true => rollout.progress.skipped_count -= 1,
+                    false => rollout.progress.upgraded_count -= 1,
+                }
                 self.put_target(rollout.id, *index, &TargetStatus { outcome: None, ..status });
             }
         }

@@ -5,7 +5,11 @@ mod histories;
 mod moves;
 mod retention;
 
-use vatwork_abi::{codec::Slot, services::{Placement, SPAWN, SpawnArguments, Spawned}, *};
+use vatwork_abi::{
+    codec::Slot,
+    services::{Placement, SPAWN, SpawnArguments, Spawned},
+    *,
+};
 use vatwork_types::{request::*, streams::*};
 
 use crate::support::*;
@@ -57,8 +61,14 @@ fn run_producer(guest: &mut Guest, event: Event) -> GuestResult {
 }
 
 fn register_producer(client: &Client, name: &str) -> ModuleHash {
-    let methods =
-        ["append", "append_value", "append_and_forward", "append_and_trap", "append_and_fail", "spawn"];
+    let methods = [
+        "append",
+        "append_value",
+        "append_and_forward",
+        "append_and_trap",
+        "append_and_fail",
+        "spawn",
+    ];
     let manifest = Manifest { name: name.into(), ..create_manifest(&methods, &[], 1) };
     client.engine.register_module(manifest, run_producer)
 }

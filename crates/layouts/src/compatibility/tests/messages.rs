@@ -230,6 +230,12 @@ fn undeclared_default_function_needs_a_migration_or_a_confirmation() {
         component.are_defaults_confirmed = false;
         component.upgrade(Manifest { version: "rebuilt".into(), ..rebuilt });
     }
+    // No handler is pending yet, but a rollback may find one.
+    let old = remove_default_values(declare_handler!(Limited));
+    for new in [Manifest { version: "rebuilt".into(), ..old.clone() }, declare_handler!(Limited)] {
+        let warnings = Component::new(old.clone()).upgrade(new).warnings;
+        assert_mentioned(&warnings, "a rollback needs --confirm-defaults while");
+    }
     let standard = declare_method!(DefaultedHold);
     Component::new(remove_default_values(standard.clone())).upgrade(standard);
 }

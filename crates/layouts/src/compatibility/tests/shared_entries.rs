@@ -46,6 +46,7 @@ fn default_of_each_type_is_compared() {
     let mut component = create_component(declare_ledger::<Low, Low>());
     component.upgrade(declare_ledger::<Low, OtherLow>());
     (component.can_migrate, component.are_defaults_confirmed) = (false, true);
+    component.allows_broken_callers = true;
     component.assert_refused(declare_ledger::<Low, High>(), "keep the default");
 
     let mut component = create_component(declare_ledger::<Low, High>());
@@ -58,6 +59,7 @@ fn each_collection_must_keep_its_default_whatever_the_flags() {
     component.upgrade(Manifest { version: "rebuilt".into(), ..declare_ledger::<Low, High>() });
     component.assert_refused(declare_ledger::<High, Low>(), "vatwork migrate");
     (component.can_migrate, component.are_defaults_confirmed) = (false, true);
+    component.allows_broken_callers = true;
     component.assert_refused(declare_ledger::<High, Low>(), "keep the default");
     component.upgrade(declare_ledger::<OtherLow, High>());
 }
@@ -69,6 +71,7 @@ fn nested_collection_must_keep_its_default() {
     component.add_record(&SchemaOwner::Entry("Balance".into()));
     component.upgrade(declare_ledger::<Queue<Low>, Queue<High>>());
     (component.can_migrate, component.are_defaults_confirmed) = (false, true);
+    component.allows_broken_callers = true;
     component.assert_refused(declare_ledger::<Queue<High>, Queue<Low>>(), "keep the default");
     component.upgrade(declare_ledger::<Queue<OtherLow>, Queue<High>>());
 }
