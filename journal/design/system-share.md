@@ -43,6 +43,21 @@ Timers of the destination wait for the queued frames, as they do for any. A satu
 **Admission is unchanged.** A component that needs under about 70% of its worker builds no backlog. One that needs more does, and is refused if moves go on for over a second. Hiding that would let its delay grow without a bound,
 so it is placement that has to start no more moves than there is time for.
 
+## A regression: one promise with thousands of waiters
+
+`hub_termination_holds_no_bystander` failed after the change, where the hub's callers follow one shared promise. That promise's fan-out was foreground work, while the flushes that its rejections cause now had a fifth.
+The slowest bystander in ms, in one build with temporary switches:
+
+| Variant | Seed 0 (limit 44.0) | Seed 2 (41.3) | Seed 6 (43.3) |
+|---|---|---|---|
+| As above | 46.6 | 40.5 | 42.6 |
+| Flushes are foreground work again | 34.5 | 36.3 | 36.7 |
+| **The fan-out of a termination's rejection is system work too** | 32.9 | 36.3 | 36.7 |
+| That fan-out is background work, like a sweep | 32.9 | 36.3 | 36.7 |
+| System time is taken from the foreground budget, and counts toward a full turn | 47.4 | 46.3 | 42.9 |
+
+The first guess, that the longer turn was the cause, was wrong. Background work was not chosen because timers can wait for a fan-out. The way from the faster fan-out to the bystander's delay was not traced.
+
 ## Where a move's time goes
 
 `perf` on three local nodes with the release build before these changes, on a loaded machine, for 100 such accounts. Every node also has a replica of the other shard.

@@ -291,8 +291,13 @@ impl Kernel {
             let row = self.store.get_promise(promise);
             let owner =
                 row.creator.filter(|_| task.owner == HolderId::KERNEL).unwrap_or(task.owner);
-            let is_retry = find_upgraded_component(row).is_some();
-            let class = if is_retry { WorkClass::Retry } else { WorkClass::Foreground };
+            let rejection = row.outcome.as_ref().and_then(|outcome| outcome.as_ref().err());
+            let class = match rejection.map(|rejection| &rejection.reason) {
+                Some(Reason::Upgraded { .. }) => WorkClass::Retry,
+                // Each of these rejections can cause a flush, so they are produced no faster than flushes run.
+                Some(Reason::Terminated { .. }) => WorkClass::Flush,
+                _ => WorkClass::Foreground,
+            };
             let fan_out = Task::new(TaskKind::FanOut, owner, class);
             match fan_out == task {
                 true => self.settlements.queues.entry(task).or_default().push_back(settlement),

@@ -21,7 +21,8 @@ pub enum WorkClass {
     Garbage,
     /// Exporting and importing the images of moving components.
     Transfer,
-    /// The flushes of watches and dependencies, of which one termination can cause thousands.
+    /// The flushes of watches and dependencies, of which one termination can cause thousands, and the fan-out of its
+    /// rejection of one promise.
     Flush,
 }
 
