@@ -101,7 +101,9 @@ fn refusals_do_not_displace_the_cheap_calls_of_a_client_that_never_backs_off() {
     (client.session, client.next_sequence) = (session, 1);
     let counter = client.spawn_service(1).root;
     let (mut free_count, mut delivered_counts) = (5000, Vec::new());
-    for _ in 0..300 {
+    // The first calls are a burst of 50 rounds of work, which has three times as long to drain.
+    let drain_round_count = 150;
+    for _ in 0..drain_round_count + 300 {
         submit_additions(&mut client, counter, free_count);
         let initial_count = client.get_statistics(1).message_count;
         client.responses.clear();
@@ -111,8 +113,8 @@ fn refusals_do_not_displace_the_cheap_calls_of_a_client_that_never_backs_off() {
         delivered_counts.push(client.get_statistics(1).message_count - initial_count);
     }
     assert!(client.get_statistics(1).overload_refusal_count > 0);
-    let [before, after] =
-        [100, 240].map(|start| delivered_counts[start..start + 60].iter().sum::<u64>());
+    let [before, after] = [100, drain_round_count + 240]
+        .map(|start| delivered_counts[start..start + 60].iter().sum::<u64>());
     assert!(10 * after >= 9 * before, "before={before} after={after}");
 }
 
