@@ -35,7 +35,7 @@ the log ended beyond the valid slot, as after a power loss, and the node served 
 **Fix.** Before a frame with unreplicated entries is recorded, the position of its start is synced, and a start records the log's end if neither slot has it. The slots then hold both ends of that frame.
 The invariant is unchanged, and so is the check at a start, so a power loss still stops no node.
 
-**Test.** `erased_commit_and_slot_are_reported_after_frames_that_did_not_sync_the_position`. It was not run without the fix, and the tester's script, which showed the bug, was not run with it.
+**Test.** `erased_commit_and_slot_are_reported_after_frames_that_did_not_sync_the_position`. It was not run without the fix. The tester's script, which showed the bug, no longer reaches its state in four minutes, and its control holds.
 
 **Cost.** One more sync for a sole replica's commit that follows any other frame. That is rare on a node with only sole replicas, and can be each such commit on one that also has replicated shards. It was not measured.
 

@@ -13,7 +13,7 @@ The special case that recognized a skipped wait by its text is deleted.
 
 The requester's lane would not do: each command has another, and it cannot hold a handler's letter in order with them. The lane of notifications cannot wait, because the awaited results join it.
 
-**Tests.** `proof_follows_the_result_of_a_watch_that_an_earlier_redelivery_makes` and `redelivered_proof_that_waits_for_a_join_holds_later_letters_until_it_is_skipped`. They were not run without the fix; the tester's script showed the bug.
+**Tests.** `proof_follows_the_result_of_a_watch_that_an_earlier_redelivery_makes` and `redelivered_proof_that_waits_for_a_join_holds_later_letters_until_it_is_skipped`. They were not run without the fix; the tester's script showed the bug, and holds with the fix for a message and a monitor, each with a join and a plain watch.
 
 **Cost.** A new variant of `Lane`, and a flush for each letter with a proof. A letter that waits for a join holds the later letters and the component's other proofs, until the join is complete or an operator skips it.
 Letters that an earlier release had already queued stay in their lane.
