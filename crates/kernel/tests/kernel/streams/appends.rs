@@ -61,9 +61,8 @@ fn failed_deliveries_dry_runs_and_uncommitted_batches_append_nothing() {
 fn shadow_run_compares_its_events_and_appends_none() {
     let mut client = Client::new(1);
     let producer = spawn_producer(&mut client, 1);
-    let methods =
-        ["append", "append_value", "append_and_forward", "append_and_trap", "append_and_fail"];
-    let module = client.engine.register_module(create_manifest(&methods, &[], 1), |guest, _| {
+    let manifest = create_manifest(&PRODUCER_METHODS, &[], 1);
+    let module = client.engine.register_module(manifest, |guest, _| {
         guest.write_root(())?;
         append_numbers(guest, (TRADES.into(), vec![99], 0))?;
         Ok(Completion::Return(Value::null()))

@@ -60,16 +60,11 @@ fn run_producer(guest: &mut Guest, event: Event) -> GuestResult {
     }
 }
 
+const PRODUCER_METHODS: [&str; 6] =
+    ["append", "append_value", "append_and_forward", "append_and_trap", "append_and_fail", "spawn"];
+
 fn register_producer(client: &Client, name: &str) -> ModuleHash {
-    let methods = [
-        "append",
-        "append_value",
-        "append_and_forward",
-        "append_and_trap",
-        "append_and_fail",
-        "spawn",
-    ];
-    let manifest = Manifest { name: name.into(), ..create_manifest(&methods, &[], 1) };
+    let manifest = Manifest { name: name.into(), ..create_manifest(&PRODUCER_METHODS, &[], 1) };
     client.engine.register_module(manifest, run_producer)
 }
 
