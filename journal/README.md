@@ -251,6 +251,7 @@ open bugs.
 - [Closing a session deleted its idempotency keys](bugs/closed-session-lost-keys.md)
 - [Closed HTTP sessions filled a client's session limit](bugs/closed-sessions-at-limit.md)
 - [Two joining nodes waited 120 s for each other's machine code](bugs/code-request-cycle.md)
+- [Concurrent moves time out over slow links](bugs/concurrent-moves-time-out.md)
 - [A flag confirmed changed constant defaults](bugs/confirmed-constant-defaults.md)
 - [A Rust client of release 0.2 read a key's conflict as a lost shard](bugs/conflict-reads-as-lost-shard.md)
 - [The manual contradicted itself, or promised less than the requirements](bugs/contradictions-in-the-manual.md)

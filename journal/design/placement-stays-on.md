@@ -8,7 +8,7 @@ Evidence that would change this:
 
 - **Two orders that the manual does not promise** can still change with a move, by reading. Later calls' results can overtake earlier ones and the messages that are pipelined to those.
   A resolution that the component has heard from another may be unknown to its new shard. Neither has a test.
-- **The stalls** in the [known issues](../../docs/known-issues.md) are unchanged.
+- **Refusals without a fault, or calls slower than with placement off.** Three runs on 80 machines had no refusal. Their [slowest call](stability-on-80-machines.md#the-slowest-call) took 0.39 to 0.50 s, against 0.20 to 0.53 s, so that margin is thin.
 
 ## A lead that was the checker's error
 
