@@ -98,6 +98,17 @@ The storm beside continuing moves is worse than with placement off, which **miss
 **The machines ran the changes only together.** Each one's own gain is from a simulation or one machine: [the worker's load](worker-load.md), [leaders](leader-choice.md), [placement](placement-convergence.md),
 [the share of moves](system-share.md), [stalls](stalls-and-overloads.md), [relayed rejections](relayed-rejections.md) and [keyed calls](cost-of-a-key.md).
 
+## The scripts that showed the stalls
+
+Each ran once on `415a81e9`, on six cores of its own, and held.
+
+| Script | 0.4 | Now |
+|---|---|---|
+| Members flock to a hub | 80,000 refusals; calls of 4.6 to 5.6 s | No move and no refusal; 0.1 s |
+| A saturated shard sheds | 0.45 to 0.63 of the throughput without moves | 0.78, with 60 moves. It still had 40 refusals, against none. |
+| A slow 1.2 s | Refusals; calls of 3.4 to 4.2 s | None; 1.6 to 1.9 s |
+| Leaders collect on one node | Calls of 13 to 27 s | One shard for each node; 0.09 s |
+
 ## Tests that these changes altered
 
 Two models that had not written the changes read them.
