@@ -43,7 +43,10 @@ impl Party {
     }
 
     pub fn start_watchdog(&self, escrow: PartyRef, timeout_ms: u64) {
-        set_unordered_timer(Duration::from_millis(timeout_ms), Self::handlers().raise_alarm(escrow));
+        set_unordered_timer(
+            Duration::from_millis(timeout_ms),
+            Self::handlers().raise_alarm(escrow),
+        );
     }
 
     #[timer]
