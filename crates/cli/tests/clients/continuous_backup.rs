@@ -297,7 +297,8 @@ fn earlier_cut_does_not_revive_a_token_that_a_later_intact_cut_revokes() {
 fn restore_keeps_the_placement_settings() {
     let source = TestCluster::start(1);
     source.run("cluster placement off");
-    source.run("cluster drain-shard 2");
+    // It is refused until the cluster map shows the new shard as formed.
+    wait_until(|| source.execute("cluster drain-shard 2").status.success());
     let path = source.get_path("backup");
     BackupProcess::start(&source, &path).wait_for_cut();
     let target = TestCluster::start(1);
